@@ -145,6 +145,9 @@ func (n *Node) GetNeighbors() []Contact {
 	return mapSlice(n.table.listNeighbors(liveBackpointerAge), func(neighbor *member) Contact { return neighbor.Contact })
 }
 
+// EstimateNodeCount returns the size of the overlay, usually within a factor of two. It makes no call.
+func (n *Node) EstimateNodeCount() int { return n.table.estimateNodeCount() }
+
 // ReportFailure hints that a call to address failed. The node there is probed, and suspected if it does not answer.
 func (n *Node) ReportFailure(address string) { n.table.queueProbeByAddress(address) }
 

@@ -2,11 +2,13 @@ package overlay
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/rpc/rpctest"
 )
@@ -63,5 +65,16 @@ func delayHandler[Request, Response any](handle func(context.Context, *rpc.Calle
 	return func(ctx context.Context, caller *rpc.Caller, request Request) (Response, error) {
 		time.Sleep(delay)
 		return handle(ctx, caller, request)
+	}
+}
+
+func TestEstimateNodeCount(t *testing.T) {
+	for _, nodeCount := range []int{1, 10, 50, 500, 3000} {
+		self := &member{Contact: Contact{ID: HashID([]byte("self"))}}
+		known := newTable(self, goroutine.NewSignal(), goroutine.NewSignal())
+		for index := 1; index < nodeCount; index++ {
+			known.recordAnswer(&member{Contact: Contact{ID: HashID(fmt.Append(nil, index))}, session: uint64(index)}, time.Millisecond)
+		}
+		require.InEpsilon(t, nodeCount, known.estimateNodeCount(), 0.5)
 	}
 }

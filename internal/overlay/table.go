@@ -83,6 +83,21 @@ func (t *table) findNextHop(key ID, excluded []ID) *member {
 	return t.self
 }
 
+// estimateNodeCount extrapolates from the first level at which a quarter of the slots have space, and so list most of its nodes.
+func (t *table) estimateNodeCount() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	level, prefixCount := 0, 1
+	for ; level < len(t.rows) && len(slices.DeleteFunc(slices.Clone(t.rows[level][:]), func(entries slot) bool { return len(entries) < slotSize })) > radix*3/4; level++ {
+		prefixCount *= radix
+	}
+	count := 1
+	for _, entries := range t.iterateSlotsLocked(level) {
+		count += len(entries)
+	}
+	return count * prefixCount
+}
+
 func (t *table) hasUsableEntryLocked(firstLevel int, excluded []ID) bool {
 	for _, entries := range t.iterateSlotsLocked(firstLevel) {
 		if entries.findUsable(excluded) != nil {

@@ -79,14 +79,14 @@ func TestShortSavesOvertakeALongOne(t *testing.T) {
 type delayingTransport struct {
 	rpc.Transport
 	method   *rpc.Method
-	getDelay func() time.Duration
+	getDelay func(request []byte) time.Duration
 }
 
 func (d delayingTransport) Register(method *rpc.Method, handler rpc.Handler) {
 	d.Transport.Register(method, func(ctx context.Context, caller *rpc.Caller, request []byte) (rpc.Message, error) {
 		if method == d.method {
 			select {
-			case <-time.After(d.getDelay()):
+			case <-time.After(d.getDelay(request)):
 			case <-ctx.Done():
 			}
 		}
@@ -98,7 +98,7 @@ func TestLateHoldersCauseFewFurtherCopies(t *testing.T) {
 	const saveCount = 200
 	var delay atomic.Int64
 	runCluster(t, options{PeerCount: 60, Configure: func(_ int, config *peerConfig) {
-		config.Replication.Transport = delayingTransport{config.Replication.Transport, replicationpb.StoreMethod, func() time.Duration { return time.Duration(delay.Load()) }}
+		config.Replication.Transport = delayingTransport{config.Replication.Transport, replicationpb.StoreMethod, func([]byte) time.Duration { return time.Duration(delay.Load()) }}
 	}}, func(t *testing.T, c *cluster) {
 		writer := prepareWriter(t, c)
 		delay.Store(int64(1500 * time.Millisecond))
@@ -119,7 +119,7 @@ func TestHolderWithAHungDiskIsReplacedAlthoughItSendsBlocks(t *testing.T) {
 	runCluster(t, options{PeerCount: 8, Configure: func(index int, config *peerConfig) {
 		useOneBucketBit(index, config)
 		if index > 0 {
-			config.Replication.Transport = delayingTransport{config.Replication.Transport, replicationpb.StoreMethod, func() time.Duration {
+			config.Replication.Transport = delayingTransport{config.Replication.Transport, replicationpb.StoreMethod, func([]byte) time.Duration {
 				return time.Duration(delay.Swap(0))
 			}}
 		}

@@ -30,14 +30,19 @@ func (b *RetryBudget) RecordRequests(count int) {
 	b.debt = max(b.debt-count, 0)
 }
 
-// TryRetry reports whether one retry may start now, and if so debits it.
-func (b *RetryBudget) TryRetry() bool {
+// TryRetry reports whether a request that makes no progress may be repeated now, and if so debits that.
+func (b *RetryBudget) TryRetry() bool { return b.tryDebit(true) }
+
+// TryOptionalRetry is TryRetry for a request that will finish by itself. An empty budget never allows it.
+func (b *RetryBudget) TryOptionalRetry() bool { return b.tryDebit(false) }
+
+func (b *RetryBudget) tryDebit(mayRefill bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
 	if b.debt+requestsPerRetry <= maxSavedRetries*requestsPerRetry {
 		b.debt += requestsPerRetry
-	} else if now.Sub(b.lastRetryTime) < RetryRefillInterval {
+	} else if !mayRefill || now.Sub(b.lastRetryTime) < RetryRefillInterval {
 		return false
 	}
 	b.lastRetryTime = now

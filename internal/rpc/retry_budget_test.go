@@ -22,6 +22,7 @@ func TestRetryBudget(t *testing.T) {
 		budget.RecordRequests(100)
 		require.Equal(t, 5, countAllowedRetries(&budget))
 		time.Sleep(time.Hour)
+		require.False(t, budget.TryOptionalRetry())
 		require.Equal(t, 1, countAllowedRetries(&budget), "time alone saves no burst")
 		budget.RecordRequests(1 << 20)
 		require.Equal(t, maxSavedRetries, countAllowedRetries(&budget))

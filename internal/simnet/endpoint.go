@@ -34,11 +34,13 @@ type Endpoint struct {
 	endLifetime context.CancelFunc
 
 	// Guarded by network.mutex.
-	extraDelay   time.Duration
-	isIsolated   bool
-	traffic      map[string]*Traffic // by method name
-	links        endpointLinks
-	receiveTimes map[string]time.Time // of the last response, by address
+	extraDelay        time.Duration
+	isIsolated        bool
+	traffic           map[string]*Traffic // by method name
+	links             endpointLinks
+	receiveTimes      map[string]time.Time // of the last response, by address
+	observedCalls     []*observedCall      // in flight, oldest first
+	observedCallCount uint64
 }
 
 var _ rpc.Transport = (*Endpoint)(nil)
@@ -168,13 +170,6 @@ func (e *Endpoint) Send(address string, method *rpc.Method, request rpc.Message)
 	return nil
 }
 
-// pongMethod names the reports of progress in Traffic.
-var pongMethod = &rpc.Method{Name: "rpc.Pong", Bulk: true}
-
-func (e *Endpoint) sendPong(dialer *Endpoint, deliver func()) {
-	e.network.transmit(e, dialer, message{method: pongMethod, isResponse: true, deliver: deliver, drop: func() {}})
-}
-
 type callResult struct {
 	data       []byte
 	handlerErr error
@@ -207,8 +202,11 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 	deadline, hasDeadline := ctx.Deadline()
 	timeout := time.Until(deadline)
 	observer, requestSize := rpc.GetProgressObserver(ctx, method), e.network.getWireSize(data)
-	var recordProgress func()
+	var recordProgress, recordResponsePart func()
 	if observer != nil {
+		var endCall func()
+		recordResponsePart, endCall = e.beginObservedCall(target, observer)
+		defer endCall()
 		recordProgress = observer.RecordProgress
 		handlerContext = rpc.WithProgressReporter(handlerContext, func() { target.sendPong(e, recordProgress) })
 	}
@@ -226,7 +224,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 				err = errkind.Of(err).Errorf("%s", err.Error())
 			}
 			e.network.transmit(target, e, message{method: method, size: e.network.getWireSize(data), isResponse: true, drop: reportLoss,
-				deliverPart: recordProgress, deliver: func() {
+				deliverPart: recordResponsePart, deliver: func() {
 					results <- callResult{data: data, handlerErr: err}
 				}})
 		})

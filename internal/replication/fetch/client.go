@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
@@ -61,7 +60,8 @@ type Client struct {
 	typicalLatency atomic.Int64 // the mean time in which holders answer small requests
 	fetchLatencies [fetchClassCount]peers.LatencyEstimator
 	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
-	hedgeSlots     *semaphore.Weighted
+	hedgeBudget    rpc.RetryBudget
+	archiveBudget  rpc.RetryBudget // of reconstructions of blocks whose holders are only late
 	searchLimiter  *rate.Limiter
 	searches       searchQueue
 	outage         outage
@@ -72,8 +72,7 @@ func New(config Config) *Client {
 	c := &Client{
 		Config: config, metrics: newMetrics(config.Metrics),
 		cutter:        &sliceCutter{store: config.Store},
-		hedgeSlots:    semaphore.NewWeighted(maxSpeculativeHedges),
-		searchLimiter: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
+		searchLimiter: rate.NewLimiter(maxSearchesPerSecond, maxSearchBurst),
 		searches:      searchQueue{byTimeout: map[time.Duration]*search{}},
 	}
 	for class := range c.fetchLatencies {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 const (
@@ -18,27 +19,27 @@ const (
 	minimumFetchHedgeDelay = 5 * time.Millisecond
 	maximumFetchHedgeDelay = time.Second
 
-	// RequestTimeout ends a request after its hedge has failed. So a timely request needs no second timer at either end.
+	// RequestTimeout without progress ends a request after its hedge has failed. So a timely request needs no second timer.
 	RequestTimeout = 20 * time.Second
 
 	// initialFetchHedgeDelay applies until latencies are known. The first requests also open connections.
 	initialFetchHedgeDelay = 25 * time.Millisecond
 
+	// maxProgressInterval is above the period at which a holder reports that its queue advances.
+	maxProgressInterval = 400 * time.Millisecond
+
 	// minimumBackgroundHedgeDelay applies while no program waits. Those requests fill the link, so their latency varies.
 	minimumBackgroundHedgeDelay = 200 * time.Millisecond
-
-	// maxSpeculativeHedges limits the concurrent hedges against peers that are not known to be slow. When all
-	// requests are late, the cause is load, which more requests would only raise.
-	maxSpeculativeHedges = 2
 )
 
 // hedge repeats a batch at other locations if its answer is late.
 type hedge struct {
-	client        *Client
-	batch         *fetchBatch
-	depth         int // the number of earlier requests for these blocks that are in flight
-	delay         time.Duration
-	cancelRequest context.CancelFunc
+	client          *Client
+	batch           *fetchBatch
+	depth           int // the number of earlier requests for these blocks that are in flight
+	delay           time.Duration
+	cancelRequest   context.CancelFunc
+	precedesArchive bool // this is the first or second request, and its source may answer
 
 	mu        sync.Mutex
 	timer     *time.Timer
@@ -59,6 +60,8 @@ func (c *Client) fetchWithHedge(ctx context.Context, batch *fetchBatch, depth in
 	upperBound := max(estimator.GetUpperBound(), minimumDelay)
 	delay := upperBound << min(depth, 8)
 	h := &hedge{client: c, batch: batch, depth: depth, delay: min(delay, maximumFetchHedgeDelay), cancelRequest: cancel, startTime: c.Peers.GetUptime()}
+	h.precedesArchive = depth <= 1 && !c.Peers.IsDown(batch.source)
+	h.countPending(1)
 	h.mu.Lock()
 	h.timer = time.AfterFunc(h.delay, func() { h.run(requestCtx) })
 	h.mu.Unlock()
@@ -83,6 +86,15 @@ func (c *Client) fetchWithHedge(ctx context.Context, batch *fetchBatch, depth in
 	c.fetchFromUntried(ctx, selectUnfinished(batch.fetches), depth)
 }
 
+// countPending makes the stall monitor wait for this hedge, if precedesArchive is set.
+func (h *hedge) countPending(change int32) {
+	if h.precedesArchive {
+		for _, f := range h.batch.fetches {
+			f.pendingHedgeCount.Add(change)
+		}
+	}
+}
+
 // recordAnswer returns the latency of the current request, and restarts the delay for the next.
 func (h *hedge) recordAnswer() (latency time.Duration) {
 	h.mu.Lock()
@@ -98,19 +110,18 @@ func (h *hedge) stop() chan struct{} {
 	defer h.mu.Unlock()
 	h.isStopped = true
 	h.timer.Stop()
+	if h.done == nil {
+		h.countPending(-1)
+	}
 	return h.done
 }
 
 func (h *hedge) run(ctx context.Context) {
 	c := h.client
-	isStarted, isSpeculative := h.tryStart()
-	if !isStarted {
+	if !h.tryStart() {
 		return
 	}
 	defer close(h.done)
-	if isSpeculative {
-		defer c.hedgeSlots.Release(1)
-	}
 	c.metrics.hedgedFetches.Inc()
 	c.fetchFromUntried(ctx, selectUnfinished(h.batch.fetches), h.depth+1)
 	if len(selectUnfinished(h.batch.fetches)) == 0 && ctx.Err() == nil {
@@ -121,25 +132,39 @@ func (h *hedge) run(ctx context.Context) {
 			return
 		}
 	}
-	timeout := time.AfterFunc(RequestTimeout, h.cancelRequest)
-	context.AfterFunc(ctx, func() { timeout.Stop() })
+	context.AfterFunc(ctx, c.Peers.AfterStall(h.batch.source, replicationpb.FetchMethod, RequestTimeout, h.cancelRequest))
 }
 
 // tryStart sets the timer again unless the hedge is due and allowed.
-func (h *hedge) tryStart() (isStarted, isSpeculative bool) {
+func (h *hedge) tryStart() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := h.client.Peers.GetUptime()
-	elapsed := now - h.startTime
-	isSpeculative = h.depth == 0 && elapsed < maximumFetchHedgeDelay && !h.batch.source.ReadBackoff.IsActive(now)
-	switch {
+	switch elapsed := now - h.startTime; {
 	case h.isStopped:
 	case elapsed < h.delay:
 		h.timer.Reset(h.delay - elapsed)
-	case isSpeculative && !h.client.hedgeSlots.TryAcquire(1):
-		h.timer.Reset(elapsed / 4)
+	case !h.admitLocked(now):
+		h.timer.Reset(min(elapsed/4, rpc.RetryRefillInterval))
 	default:
 		h.done = make(chan struct{})
+		h.countPending(-1)
 	}
-	return h.done != nil, isSpeculative
+	return h.done != nil
+}
+
+// admitLocked charges the budget for the hedge. Leaving a source is free if it is down or paused, if it has just lost to
+// another hedge, or if it is as unresponsive as one whose connection would have been closed.
+func (h *hedge) admitLocked(now time.Duration) bool {
+	c, source := h.client, h.batch.source
+	progressTime := source.GetProgressTime(replicationpb.FetchMethod, h.startTime)
+	switch stalledFor := now - progressTime; {
+	case progressTime > h.startTime && stalledFor < max(h.delay, maxProgressInterval):
+		return c.hedgeBudget.TryOptionalRetry()
+	case stalledFor >= h.delay && (source.ReadBackoff.IsActive(now) || c.Peers.IsDown(source)),
+		stalledFor >= stallDelay && c.Peers.IsSilentFor(source, stallDelay),
+		stalledFor >= rpc.SilenceTimeout:
+		return true
+	}
+	return c.hedgeBudget.TryRetry()
 }

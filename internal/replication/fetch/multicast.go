@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -13,8 +16,13 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
 
-// searchesPerSecond limits the multicasts of one peer, each of which reaches every other.
-const searchesPerSecond = 10
+// A multicast costs every peer a call. So the searches and surveys of one peer may cause searchCallsPerSecond calls in the
+// cluster, after a burst of searchCallBurst, within the other limits.
+const (
+	searchCallsPerSecond, searchCallBurst = 320, 2000
+	maxSearchesPerSecond                  = 10
+	minSearchBurst, maxSearchBurst        = 2, 10
+)
 
 // searchTerminator ends each reply to a search, because the overlay drops an empty reply. A peer of an earlier release
 // omits it, and so counts as absent unless it has one of the blocks.
@@ -22,8 +30,9 @@ var searchTerminator id.Hash
 
 // search is one multicast, which the fetches that wait for the rate limit share.
 type search struct {
-	hashes []id.Hash
-	done   chan struct{}
+	hashes      []id.Hash
+	waiterCount atomic.Int32
+	done        chan struct{}
 
 	// The results are immutable, and valid once done is closed.
 	locations      map[id.Hash][]locator.Location
@@ -52,13 +61,29 @@ func (c *Client) searchBlocks(ctx context.Context, fetches []*fetch, timeout tim
 		go c.runSearch(s, timeout)
 	}
 	s.hashes = append(s.hashes, listHashes(fetches)...)
+	s.waiterCount.Add(1)
+	defer s.waiterCount.Add(-1)
 	q.mu.Unlock()
+	for _, f := range fetches {
+		f.hasQueuedSearch.Store(true)
+	}
 	select {
 	case <-s.done:
+		for _, f := range fetches {
+			f.hasEndedSearch.Store(true)
+		}
 		return s
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// updateSearchLimiter adjusts the budget of multicasts to the size of the cluster, and returns it.
+func (c *Client) updateSearchLimiter() *rate.Limiter {
+	peerCount := c.Overlay.EstimateNodeCount()
+	c.searchLimiter.SetLimit(min(searchCallsPerSecond/rate.Limit(peerCount), maxSearchesPerSecond))
+	c.searchLimiter.SetBurst(min(max(searchCallBurst/peerCount, minSearchBurst), maxSearchBurst))
+	return c.searchLimiter
 }
 
 func (c *Client) runSearch(s *search, timeout time.Duration) {
@@ -68,13 +93,13 @@ func (c *Client) runSearch(s *search, timeout time.Duration) {
 		defer cancel()
 		return c.listAbsentPeers(ctx, s)
 	})
-	isRunning := goroutine.WaitForTokens(c.Lifetime, c.searchLimiter, 1)
+	isRunning := goroutine.WaitForTokens(c.Lifetime, c.updateSearchLimiter(), 1)
 	c.searches.mu.Lock()
 	if c.searches.byTimeout[timeout] == s {
 		delete(c.searches.byTimeout, timeout)
 	}
 	c.searches.mu.Unlock()
-	if !isRunning {
+	if !isRunning || s.waiterCount.Load() == 0 {
 		return
 	}
 	c.metrics.searches.Inc()

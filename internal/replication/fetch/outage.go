@@ -67,7 +67,7 @@ func (o *outage) endIfExpired(now time.Duration) bool {
 
 func (c *Client) runSurveys(startTime time.Duration) {
 	for timeout, nextTime := firstSurveyTimeout, startTime; !c.outage.endIfExpired(c.Peers.GetUptime()); {
-		if now := c.Peers.GetUptime(); now >= nextTime {
+		if now := c.Peers.GetUptime(); now >= nextTime && c.updateSearchLimiter().Allow() { // waiting searches come first
 			c.surveyHolders(timeout)
 			nextTime, timeout = now+min(max((now-startTime)/4, minimumSurveyInterval), maximumSurveyInterval), min(2*timeout, maximumSurveyTimeout)
 		} else if !goroutine.Sleep(c.Lifetime, stallPollInterval) {

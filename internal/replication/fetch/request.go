@@ -21,11 +21,12 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 		request.Reader = c.Peers.Self.Encoded
 	}
 	request.IgnoresCache = fetches[0].ignoresCaches // a scan is never batched with the fetches of another call
-	startTime := c.Peers.GetUptime()
+	sent := sentRequest{target.source, c.Peers.GetUptime()}
 	for _, f := range fetches {
-		f.beginRequest(startTime)
-		defer f.endRequest(startTime)
+		f.beginRequest(sent)
+		defer f.endRequest(sent)
 	}
+	c.hedgeBudget.RecordRequests(1)
 	response, err := c.callHolder(ctx, target.source, request)
 	var declined []*load
 	for index, f := range fetches {

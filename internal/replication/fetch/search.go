@@ -59,16 +59,17 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group := &fetchGroup{client: c, fetches: fetches, startTime: c.Peers.GetUptime(), cancel: cancel, reconstructLock: semaphore.NewWeighted(1)}
+	c.archiveBudget.RecordRequests(1)
 	stallTimer := time.AfterFunc(stallDelay, func() { group.monitorStall(ctx) })
 	defer stallTimer.Stop()
 	if areHoldersDown && group.reconstructLock.TryAcquire(1) {
-		if group.reconstructBlocks(ctx); c.outage.hasTimedOut(c.Peers.GetUptime()) && stallTimer.Stop() {
+		if group.reconstructBlocks(ctx, selectUnfinished(fetches), false); c.outage.hasTimedOut(c.Peers.GetUptime()) && stallTimer.Stop() {
 			stallTimer.Reset(0)
 		}
 	}
 	c.fetchFromHolders(ctx, selectUnfinished(fetches))
 	for len(selectUnfinished(fetches)) > 0 && c.Lifetime.Err() == nil && group.reconstructLock.Acquire(ctx, 1) == nil {
-		group.reconstructBlocks(ctx)
+		group.reconstructBlocks(ctx, selectUnfinished(fetches), false)
 		searches := c.fetchByMulticast(ctx, selectUnfinished(fetches))
 		// A block that was handed over during the multicast may have evaded it, and is now at the members.
 		c.fetchFromHolders(ctx, selectUnfinished(fetches))

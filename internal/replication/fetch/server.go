@@ -5,12 +5,8 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
@@ -18,9 +14,6 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
-
-// maxServingCount limits the requests of other peers that read this peer's disk or hold a response at once.
-const maxServingCount = 32
 
 // maxThrottleDelay limits the wait of a repair request, so that it does not time out however many peers share the throttle.
 const maxThrottleDelay = 5 * time.Second
@@ -31,16 +24,14 @@ type server struct {
 	client  *Client
 	metrics *metrics
 
-	popularity   *swarm.Popularity
-	servingSlots *semaphore.Weighted
-	serveLimiter *rate.Limiter
+	popularity *swarm.Popularity
+	queue      *servingQueue
 }
 
 func startServer(client *Client) *server {
 	s := &server{
-		Config: &client.Config, client: client, metrics: client.metrics, servingSlots: semaphore.NewWeighted(maxServingCount),
-		popularity:   swarm.NewPopularity(client.Peers.Self.Zone, newRandom()),
-		serveLimiter: rate.NewLimiter(rate.Limit(client.ServeBytesPerSecond), replicationpb.MaxBatchBytes),
+		Config: &client.Config, client: client, metrics: client.metrics, queue: newServingQueue(client.Peers, client.ServeBytesPerSecond),
+		popularity: swarm.NewPopularity(client.Peers.Self.Zone, newRandom()),
 	}
 	rpc.Handle(s.Transport, replicationpb.FetchMethod, s.handleFetch)
 	s.Overlay.HandleMulticast(replicationpb.SearchTopic, s.handleSearch)
@@ -68,10 +59,10 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 		s.waitForThrottle(ctx, requests)
 	}
 
-	if s.servingSlots.Acquire(ctx, 1) != nil {
+	if !s.queue.acquireSlot(ctx) {
 		return nil, errkind.NewContextError(ctx, "wait to serve blocks")
 	}
-	defer s.servingSlots.Release(1)
+	defer s.queue.releaseSlot()
 	response.PurgeToken = s.Fence.GetToken().Encode()
 	size := 0
 	for index, request := range requests {
@@ -87,7 +78,7 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 		}
 		size += len(result.Data) + len(result.Proof)
 	}
-	if !goroutine.WaitForTokens(ctx, s.serveLimiter, size) {
+	if !s.queue.waitForRate(ctx, size) {
 		return nil, errkind.NewContextError(ctx, "wait for the serving rate limit")
 	}
 	if mode != replicationpb.ModeRepair && mode != replicationpb.ModeThrottledRepair {

@@ -54,6 +54,11 @@ func listHashes(fetches []*fetch) []id.Hash {
 
 // fetchProgress is what a fetch has tried in its current round.
 type fetchProgress struct {
+	// pendingHedgeCount counts its first and second requests whose hedge has not started.
+	pendingHedgeCount atomic.Int32
+	// hasQueuedSearch and hasEndedSearch are set by its first search of every peer.
+	hasQueuedSearch, hasEndedSearch atomic.Bool
+
 	mu               sync.Mutex
 	locations        []locator.Location // the peers that may have the block
 	isLocatedAtRoots bool
@@ -66,9 +71,10 @@ type fetchProgress struct {
 	// wasDeniedByContinuousMember is isDeniedByContinuousMember for any round.
 	wasDeniedByContinuousMember bool
 
-	deniedBy          []*peers.Peer   // the holders that have lacked the block, in any round
-	requestStartTimes []time.Duration // of the requests in flight, in any round
-	absenceError      error           // not nil if the last complete round found the block absent
+	deniedBy     []*peers.Peer // the holders that have lacked the block, in any round
+	requests     []sentRequest // of any round, oldest first
+	progressTime time.Duration // see updateProgressTime
+	absenceError error         // not nil if the last complete round found the block absent
 }
 
 // startRound forgets earlier attempts.
@@ -77,19 +83,6 @@ func (p *fetchProgress) startRound(locations []locator.Location, isLocatedAtRoot
 	defer p.mu.Unlock()
 	p.locations, p.isLocatedAtRoots, p.tried, p.failureCount = locations, isLocatedAtRoots, nil, 0
 	p.isDeniedByMember, p.isDeniedByContinuousMember = false, false
-}
-
-func (p *fetchProgress) beginRequest(startTime time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.requestStartTimes = append(p.requestStartTimes, startTime)
-}
-
-func (p *fetchProgress) endRequest(startTime time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	index := slices.Index(p.requestStartTimes, startTime)
-	p.requestStartTimes = slices.Delete(p.requestStartTimes, index, index+1)
 }
 
 func (p *fetchProgress) isUntried(holder *peers.Peer) bool {
@@ -120,19 +113,6 @@ func (p *fetchProgress) mayBeLost() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.wasDeniedByContinuousMember && p.failureCount == 0
-}
-
-func (p *fetchProgress) hasLiveRequest(now time.Duration) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.requestStartTimes) > 0 && now-p.requestStartTimes[0] > liveRequestAge
-}
-
-// isIdle reports whether no request to a holder is in flight.
-func (p *fetchProgress) isIdle() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.requestStartTimes) == 0
 }
 
 type fetchTarget struct {

@@ -15,11 +15,13 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
-	// A group of fetches is stalled once none of them has finished for stallDelay. The archive is then asked.
+	// A fetch is stalled once its requests have made no progress, and no other fetch of its group has finished, for stallDelay.
+	// The archive is then asked, after another holder.
 	stallDelay        = time.Second
 	stallPollInterval = 250 * time.Millisecond
 
@@ -30,9 +32,6 @@ const (
 	maxCongestionDelay = 15 * time.Second
 	// reconstructionTimeout is shorter than the archive's own, which shows whether the archive has given up by itself.
 	reconstructionTimeout = 4 * time.Second
-
-	// A request that is older than liveRequestAge has outlasted the transport's timeouts, so its peer is slow but alive.
-	liveRequestAge = 6 * time.Second
 )
 
 // fetchGroup is fetches that start together.
@@ -46,21 +45,21 @@ type fetchGroup struct {
 	reconstructEndTime time.Time
 	// isArchiveExhausted is set if the last reconstruction had every answer that it could get.
 	isArchiveExhausted atomic.Bool
-	// hasAskedMergedArchive is set if the last reconstruction began after overlayMergeTime.
+	// hasAskedMergedArchive is set if the last reconstruction began after overlayMergeTime, and included every fetch.
 	hasAskedMergedArchive atomic.Bool
 	// hasSearchedCaches is set once the first search of searchPastSilentPeers and its requests have ended.
 	hasSearchedCaches atomic.Bool
 }
 
-// reconstructBlocks finishes the fetches whose blocks the archive has, unless it was asked just now. The caller holds
-// reconstructLock, which it releases.
-func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
+// reconstructBlocks finishes those of fetches whose blocks the archive has, unless it was asked just now, or isSpeculative
+// is set and the budget is exhausted. The caller holds reconstructLock, which it releases.
+func (g *fetchGroup) reconstructBlocks(ctx context.Context, fetches []*fetch, isSpeculative bool) {
 	defer g.reconstructLock.Release(1)
-	fetches, retryDelay := selectUnfinished(g.fetches), stallDelay
+	retryDelay := stallDelay
 	if g.isArchiveExhausted.Load() {
 		retryDelay = readTimeout / 2 // each attempt downloads all remaining fragments again
 	}
-	if len(fetches) == 0 || time.Since(g.reconstructEndTime) < retryDelay {
+	if len(fetches) == 0 || time.Since(g.reconstructEndTime) < retryDelay || isSpeculative && !g.client.archiveBudget.TryRetry() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reconstructionTimeout)
@@ -74,8 +73,10 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 		}
 	}
 	g.reconstructEndTime = time.Now()
-	g.isArchiveExhausted.Store(isMerged && ctx.Err() == nil)
-	g.hasAskedMergedArchive.Store(isMerged)
+	// The result says nothing of a fetch that was left out.
+	isConclusive := isMerged && len(selectUnfinished(g.fetches)) == len(selectUnfinished(fetches))
+	g.isArchiveExhausted.Store(isConclusive && ctx.Err() == nil)
+	g.hasAskedMergedArchive.Store(isConclusive)
 }
 
 // selectWithoutHolder returns those of fetches for which no holder that may have the block has answered within stallDelay.
@@ -95,6 +96,25 @@ func (c *Client) listResponsiveHolders(b bucket.Number, now time.Duration) (hold
 	return holders
 }
 
+// selectWithoutProgress returns the unfinished fetches whose requests have made no progress within stallDelay.
+func selectWithoutProgress(fetches []*fetch, now time.Duration) []*fetch {
+	return sliceutil.Filter(selectUnfinished(fetches), func(f *fetch) bool { return f.updateProgressTime() <= max(now-stallDelay, 0) })
+}
+
+// isOnlyLate reports whether the stall of f is shorter than the transport's timeout, and f waits for a lookup or for a holder
+// that is not known to be down.
+func (c *Client) isOnlyLate(f *fetch, now, groupProgressTime time.Duration) bool {
+	return now-max(groupProgressTime, f.updateProgressTime()) < rpc.SilenceTimeout &&
+		(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)) == nil || c.hasPossibleHolder(f))
+}
+
+// hasPossibleHolder reports whether a cached holder of f is not down, and has not denied its block.
+func (c *Client) hasPossibleHolder(f *fetch) bool {
+	return slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), func(holder locator.Location) bool {
+		return !c.Peers.IsDown(holder.Peer) && !f.isDeniedBy(holder.Peer)
+	})
+}
+
 // monitorStall runs beside the requests of a group that is late. It asks the archive and the holders that the outage's
 // surveys find, fails the reads that time out, and cancels the requests once every fetch has a result.
 func (g *fetchGroup) monitorStall(ctx context.Context) {
@@ -111,14 +131,14 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 		}
 		// An answer that was slow, and yet ahead of its hedges, shows that the links are congested. More requests would only add to that.
 		progressTime = max(progressTime, min(time.Duration(c.slowAnswerTime.Load()), g.startTime+maxCongestionDelay))
-		stalledFor := now - progressTime
-		if stalledFor >= stallDelay || g.isArchiveExhausted.Load() && c.outage.hasTimedOut(now) {
+		stalled := sliceutil.Filter(selectWithoutProgress(fetches, now), func(f *fetch) bool { return f.pendingHedgeCount.Load() == 0 })
+		if len(stalled) > 0 && (now-progressTime >= stallDelay || g.isArchiveExhausted.Load() && c.outage.hasTimedOut(now)) {
 			if g.reconstructLock.TryAcquire(1) {
-				go g.reconstructBlocks(ctx)
+				go g.reconstructBlocks(ctx, stalled, !slices.ContainsFunc(stalled, func(f *fetch) bool { return !c.isOnlyLate(f, now, progressTime) }))
 			}
 			// These may be waiting for the lookup of another bucket, whose roots are dead.
-			c.askHolders(ctx, sliceutil.Filter(fetches, (*fetch).isIdle), asked, func(b bucket.Number) []*peers.Peer { return c.listResponsiveHolders(b, now) })
-			if withoutHolder := c.selectWithoutHolder(fetches, now); len(withoutHolder) > 0 {
+			c.askHolders(ctx, sliceutil.Filter(stalled, (*fetch).isIdle), asked, func(b bucket.Number) []*peers.Peer { return c.listResponsiveHolders(b, now) })
+			if withoutHolder := c.selectWithoutHolder(stalled, now); len(withoutHolder) > 0 {
 				c.extendOutage(max(g.startTime, now-stallDelay))
 				c.askHolders(ctx, withoutHolder, asked, c.outage.getHolders)
 				if !isSearching {
@@ -129,7 +149,7 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 		}
 		previousCount = len(fetches)
 		for _, f := range fetches {
-			if !f.isScan && !f.hasLiveRequest(now) && (stalledFor >= readTimeout || g.hasNoSourceLeft(f, now)) {
+			if g.hasTimedOut(f, now, progressTime) {
 				c.failAtTimeout(f)
 				previousCount--
 			}
@@ -140,13 +160,22 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 	}
 }
 
+// hasTimedOut reports whether f must fail. One whose first search still waits for the budget does not.
+func (g *fetchGroup) hasTimedOut(f *fetch, now, groupProgressTime time.Duration) bool {
+	if f.isScan || f.hasLiveRequest(now) || f.hasQueuedSearch.Load() && !f.hasEndedSearch.Load() {
+		return false
+	}
+	ownProgressTime := f.updateProgressTime()
+	return now-max(groupProgressTime, ownProgressTime) >= readTimeout || now-ownProgressTime >= stallDelay && g.hasNoSourceLeft(f, now)
+}
+
 // hasNoSourceLeft reports whether the outage has lasted for readTimeout, the archive and a search of the caches
 // have not found the block, and every holder lacks it or, if no survey has reached it either, is down.
 func (g *fetchGroup) hasNoSourceLeft(f *fetch, now time.Duration) bool {
 	c, b := g.client, g.client.Layout.GetBucket(f.Hash)
 	return c.outage.hasTimedOut(now) && !f.mayBeLost() && g.isArchiveExhausted.Load() && g.hasSearchedCaches.Load() &&
 		!slices.ContainsFunc(c.outage.getHolders(b), func(holder *peers.Peer) bool { return !f.isDeniedBy(holder) }) &&
-		!slices.ContainsFunc(c.Locator.GetLocations(b), func(holder locator.Location) bool { return !c.Peers.IsDown(holder.Peer) && !f.isDeniedBy(holder.Peer) })
+		!c.hasPossibleHolder(f)
 }
 
 // searchPastSilentPeers finds the blocks in other peers' caches while the fetches still wait for a lookup, or for holders
@@ -154,7 +183,8 @@ func (g *fetchGroup) hasNoSourceLeft(f *fetch, now time.Duration) bool {
 func (g *fetchGroup) searchPastSilentPeers(ctx context.Context) {
 	c := g.client
 	for timeout := firstSurveyTimeout; timeout <= maximumSurveyTimeout && ctx.Err() == nil; timeout *= 2 {
-		for batch := range slices.Chunk(c.selectWithoutHolder(selectUnfinished(g.fetches), c.Peers.GetUptime()), replicationpb.MaxHashesPerRequest) {
+		now := c.Peers.GetUptime()
+		for batch := range slices.Chunk(c.selectWithoutHolder(selectWithoutProgress(g.fetches, now), now), replicationpb.MaxHashesPerRequest) {
 			s := c.searchBlocks(ctx, batch, timeout)
 			if s == nil {
 				break

@@ -44,6 +44,11 @@ func (t *Table) HasAnsweredSince(target *Peer, since time.Duration) bool {
 	return target == t.Self || target.answerTime.Load() > int64(max(since, 0))
 }
 
+// IsSilentFor reports whether no data at all has arrived from target for duration.
+func (t *Table) IsSilentFor(target *Peer, duration time.Duration) bool {
+	return time.Since(t.transport.GetLastReceiveTime(target.Address)) >= duration
+}
+
 // IsDown reports whether the last call to target failed in the transport. If so, it has target probed from time to
 // time, so that no read or write has to find out whether it has returned.
 func (t *Table) IsDown(target *Peer) bool {

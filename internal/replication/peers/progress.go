@@ -110,9 +110,10 @@ func (t *Table) IsBacklogged(target *Peer) bool {
 	})
 }
 
-// AfterStall calls onStall in its own goroutine once the call of method to target that began at startTime has made no
-// progress for timeout, unless stop is called first.
-func (t *Table) AfterStall(target *Peer, method *rpc.Method, startTime, timeout time.Duration, onStall func()) (stop func()) {
+// AfterStall calls onStall in its own goroutine once a call of method to target that begins now has made no progress for
+// timeout, unless stop is called first.
+func (t *Table) AfterStall(target *Peer, method *rpc.Method, timeout time.Duration, onStall func()) (stop func()) {
+	startTime := t.GetUptime()
 	var mu sync.Mutex
 	var timer *time.Timer // nil after stop
 	mu.Lock()
@@ -146,7 +147,7 @@ func (t *Table) CallUntilStalled(ctx context.Context, target *Peer, method *rpc.
 ) error {
 	callCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer t.AfterStall(target, method, t.GetUptime(), timeout, cancel)()
+	defer t.AfterStall(target, method, timeout, cancel)()
 	err := t.callPeer(callCtx, target, method, request, response, onDelivery)
 	if err != nil && callCtx.Err() != nil && ctx.Err() == nil {
 		return rpc.NewCallError(method, target.Address, true, context.DeadlineExceeded)

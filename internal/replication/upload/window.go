@@ -66,7 +66,7 @@ func (uploader *Uploader) runLargeSender(lane *sendLane, batch []queuedBlock, si
 		t.undeliveredBytes -= size
 		uploader.startLargeSendersLocked()
 	})
-	stop := uploader.Peers.AfterStall(lane.target, replicationpb.StoreMethod, uploader.Peers.GetUptime(), windowStallTimeout, releaseWindow)
+	stop := uploader.Peers.AfterStall(lane.target, replicationpb.StoreMethod, windowStallTimeout, releaseWindow)
 	uploader.sendBatch(lane, batch, releaseWindow)
 	stop()
 	releaseWindow()
