@@ -27,8 +27,8 @@ type Config struct {
 
 	// MemoryBytes limits the memory tier. The default is 256 MiB.
 	MemoryBytes int64
-	// DiskBytes limits the disk tier. The default is 10 GiB. The tier also shrinks while its file system has less
-	// than 10% or 20 GiB free, whichever is less, so it yields before the block store refuses blocks.
+	// DiskBytes limits the disk tier. The default follows the free space (space.go). The tier also shrinks while its file
+	// system has less than 10% or 20 GiB free, whichever is less, so it yields before the block store refuses blocks.
 	DiskBytes int64
 
 	Logger  *slog.Logger
@@ -54,7 +54,6 @@ func Open(config Config) (*Cache, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 256<<20)
-	config.DiskBytes = cmp.Or(config.DiskBytes, 10<<30)
 	const prefix = "pumalo_blockcache_"
 	factory := promauto.With(config.Metrics)
 	newCounter := func(name, help string) prometheus.Counter {
@@ -137,6 +136,5 @@ func (c *Cache) PutInMemory(hash id.Hash, content blockslice.Slice) blockslice.S
 	return c.memory.put(hash, content)
 }
 
-// Flush waits until the disk tier has processed its queue. A caller that fills the cache on purpose loses no block if
-// it calls Flush at least every MaxQueuedBytes.
+// Flush waits until the disk tier has processed its queue.
 func (c *Cache) Flush(ctx context.Context) error { return c.disk.runOnWriter(ctx, func() {}) }

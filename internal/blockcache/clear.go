@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/blockslice"
@@ -52,15 +53,19 @@ func (c *Cache) promoteToMemory(hash id.Hash, content blockslice.Slice, clearCou
 func (d *diskTier) forgetAll() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.mu.locations, d.mu.segments, d.mu.size = map[key]location{}, nil, 0
-	d.mu.queue, d.mu.queuedData = nil, map[id.Hash][]byte{}
+	d.mu.locations, d.mu.segments, d.mu.size = map[key]location{}, map[uint32]*segment{}, 0
+	d.mu.queue, d.mu.queuedData = nil, map[key][]byte{}
 	d.queuedBytes.Store(0)
+	d.ghosts = ghostTable{}
 }
 
 // removeAllFiles runs on the writer. It lists the directory, which also has the segments that an eviction failed to remove.
 func (d *diskTier) removeAllFiles() error {
-	d.closeSegment()
+	d.closeSegments()
 	names, err := d.config.FS.List(d.config.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	for _, name := range names {
 		if _, _, isSegment := parseSegmentName(name); isSegment {
 			err = errors.Join(err, d.config.FS.Remove(d.config.FS.PathJoin(d.config.Directory, name)))

@@ -18,11 +18,11 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-// MaxQueuedBytes limits the blocks that wait to be written to the disk tier.
-const MaxQueuedBytes = 64 << 20
+// minQueueCapacity is the least that may wait to be written to the disk tier. Half of the memory tier's size may, because
+// the queue shares its blocks with that tier.
+const minQueueCapacity = 64 << 20
 
-// diskTier is a log of segments that evicts its oldest segment. A hit in the oldest quarter of a full tier appends
-// the block again, which approximates LRU with sequential writes only.
+// diskTier is a set of append-only segments (eviction.go), which one goroutine writes (writer.go).
 type diskTier struct {
 	config       Config
 	skippedBytes prometheus.Counter
@@ -30,32 +30,33 @@ type diskTier struct {
 	mu struct {
 		sync.RWMutex
 		locations map[key]location
-		segments  []diskSegment // oldest first; changed only by the writer
+		segments  map[uint32]*segment // added and removed only by the writer
 		size      int64
+		clock     useTime
 
 		queue      []queuedBlock
-		queuedData map[id.Hash][]byte // the queue and the batch that is being written
+		queuedData map[key][]byte // the queue and the batch that is being written
 		isClosed   bool
 	}
+	queuedBytes atomic.Int64
 
-	queuedBytes atomic.Int64 // of queuedData; changed under mu
 	queueSignal chan struct{}
 	requests    chan func()
 	stop        context.CancelFunc
 	stopped     chan struct{}
-	writer      segmentWriter
-	direct      directWriter
-}
 
-type diskSegment struct {
-	number uint32
-	size   int64 // of both files
-	keys   []key
+	// Only the writer goroutine uses these.
+	lastNumber           uint32
+	protected, probation segmentWriter
+	direct               directWriter
+	ghosts               ghostTable
 }
 
 type queuedBlock struct {
-	hash id.Hash
+	key  key
 	data []byte
+	// warmErr, if not nil, marks a block of Cache.Warm, and receives the failure to write it.
+	warmErr *error
 }
 
 func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, error) {
@@ -67,7 +68,7 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 		stopped:      make(chan struct{}),
 	}
 	d.mu.locations = map[key]location{}
-	d.mu.queuedData = map[id.Hash][]byte{}
+	d.mu.segments, d.mu.queuedData, d.probation.isProbation = map[uint32]*segment{}, map[key][]byte{}, true
 	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -88,13 +89,13 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 	}
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
-		d.writer.number = number
+		d.lastNumber = number
 		if err := d.loadSegment(number); err != nil {
 			config.Logger.Warn("discarding a cache segment", "segment", number, "error", err)
 			d.removeSegmentFiles(number)
 		}
 	}
-	d.evictSegments(0)
+	d.evictSegments(0, d.readSpaceLimit())
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	go d.runWriter(ctx)
@@ -120,23 +121,29 @@ func (d *diskTier) loadSegment(number uint32) error {
 	if err != nil {
 		return err
 	}
-	d.addEntries(number, dataInfo.Size()+int64(len(data)), decodeIndex(data, number, dataInfo.Size()))
+	if len(data) == 0 {
+		return errors.New("its index is empty")
+	}
+	d.addEntries(number, false, dataInfo.Size()+int64(len(data)), decodeIndex(data, number, dataInfo.Size()))
 	return nil
 }
 
-// addEntries records that the newest segment, which may be a new one, has grown by size bytes with entries.
-func (d *diskTier) addEntries(number uint32, size int64, entries []indexEntry) {
+// addEntries records that a segment, which may be a new one, has grown by size bytes with entries.
+func (d *diskTier) addEntries(number uint32, isProbation bool, size int64, entries []indexEntry) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if count := len(d.mu.segments); count == 0 || d.mu.segments[count-1].number != number {
-		d.mu.segments = append(d.mu.segments, diskSegment{number: number})
+	s := d.mu.segments[number]
+	if s == nil {
+		s = &segment{number: number, isProbation: isProbation}
+		d.mu.segments[number] = s
+		d.mu.clock++
 	}
-	segment := &d.mu.segments[len(d.mu.segments)-1]
-	segment.size += size
+	s.useTime = d.mu.clock
+	s.size += size
 	d.mu.size += size
 	for _, entry := range entries {
 		d.mu.locations[entry.key] = entry.location
-		segment.keys = append(segment.keys, entry.key)
+		s.keys = append(s.keys, entry.key)
 	}
 }
 
@@ -164,23 +171,23 @@ func (d *diskTier) contains(hash id.Hash) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	_, isOnDisk := d.mu.locations[getKey(hash)]
-	_, isQueued := d.mu.queuedData[hash]
+	_, isQueued := d.mu.queuedData[getKey(hash)]
 	return isOnDisk || isQueued
 }
 
 // get returns the data that is stored under hash, if verify accepts it.
 func (d *diskTier) get(hash id.Hash, verify func(data []byte) bool) ([]byte, bool) {
 	d.mu.RLock()
-	data, isQueued := d.mu.queuedData[hash]
+	data, isQueued := d.mu.queuedData[getKey(hash)]
 	location, isOnDisk := d.mu.locations[getKey(hash)]
-	isNearEviction := isOnDisk && d.mu.size > d.config.DiskBytes/4*3 && location.segment <= d.mu.segments[len(d.mu.segments)/4].number
+	countsHit := isOnDisk && d.countsHitsLocked(location.segment)
 	d.mu.RUnlock()
 	if isQueued || !isOnDisk {
 		return data, isQueued && verify(data)
 	}
 	data, err := d.readBlock(location)
 	isIntact := err == nil && verify(data)
-	if isIntact && !isNearEviction {
+	if isIntact && !countsHit {
 		return data, true
 	}
 	d.mu.Lock()
@@ -188,7 +195,7 @@ func (d *diskTier) get(hash id.Hash, verify func(data []byte) bool) ([]byte, boo
 	switch {
 	case d.mu.locations[getKey(hash)] != location: // It was evicted or cleared meanwhile.
 	case isIntact:
-		d.enqueueLocked(hash, data)
+		d.recordHitLocked(getKey(hash), location)
 	default:
 		delete(d.mu.locations, getKey(hash))
 	}
@@ -215,23 +222,22 @@ func (d *diskTier) readBlock(location location) ([]byte, error) {
 func (d *diskTier) put(hash id.Hash, data []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, isOnDisk := d.mu.locations[getKey(hash)]; !isOnDisk {
-		d.enqueueLocked(hash, data)
+	block := queuedBlock{key: getKey(hash), data: data}
+	_, isOnDisk := d.mu.locations[block.key]
+	switch _, isQueued := d.mu.queuedData[block.key]; {
+	case isOnDisk, isQueued, d.mu.isClosed:
+	case d.queuedBytes.Load()+block.getQueuedSize() > max(minQueueCapacity, d.config.MemoryBytes/2):
+		d.skippedBytes.Add(float64(len(data)))
+	default:
+		d.enqueueLocked(block)
 	}
 }
 
-func (d *diskTier) enqueueLocked(hash id.Hash, data []byte) {
-	if _, isQueued := d.mu.queuedData[hash]; isQueued || d.mu.isClosed {
-		return
-	}
-	size := int64(len(data)) + entryOverhead
-	if d.queuedBytes.Load()+size > MaxQueuedBytes {
-		d.skippedBytes.Add(float64(len(data)))
-		return
-	}
-	d.mu.queue = append(d.mu.queue, queuedBlock{hash, data})
-	d.mu.queuedData[hash] = data
-	if d.queuedBytes.Add(size) >= batchSize || len(d.mu.queue) == 1 {
+func (b queuedBlock) getQueuedSize() int64 { return int64(len(b.data)) + entryOverhead }
+
+func (d *diskTier) enqueueLocked(block queuedBlock) {
+	d.mu.queue, d.mu.queuedData[block.key] = append(d.mu.queue, block), block.data
+	if d.queuedBytes.Add(block.getQueuedSize()) >= batchSize || len(d.mu.queue) == 1 {
 		select {
 		case d.queueSignal <- struct{}{}:
 		default:

@@ -125,17 +125,19 @@ func (c *Client) Warm(ctx context.Context, hashes []id.Hash) error {
 	for batch := range slices.Chunk(remote, warmBatchSize) {
 		token := c.Fence.GetToken()
 		blocks, err := c.GetMany(ctx, batch)
-		if err == nil {
-			err = c.Cache.Flush(ctx)
-		}
 		if err != nil {
 			return err
 		}
-		for index, data := range blocks {
-			c.putThroughFence(c.Cache.Put, batch[index], blockslice.NewWhole(data), token) // it may have been in the memory tier alone
+		err = c.Cache.Warm(ctx, func(put func(id.Hash, blockslice.Slice) blockslice.Slice) {
+			for index, data := range blocks {
+				c.putThroughFence(put, batch[index], blockslice.NewWhole(data), token)
+			}
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return c.Cache.Flush(ctx)
+	return nil
 }
 
 // pendingRead is the answer to a request: what was in memory, merged with the results of loads.
