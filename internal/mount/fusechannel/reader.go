@@ -14,9 +14,9 @@ import (
 )
 
 // A reader is a goroutine that receives a request and runs its handler. Normally there is only one, because a second
-// that waited in the kernel would be woken by every request. Another starts when a handler is about to block, when
-// requests queue up, or when the watchdog finds a handler that blocked without notice. A reader ends when it finds
-// the queue empty while another one is available.
+// that waited in the kernel would be woken by every request. Another starts when a handler is about to block or transfers
+// much, when requests queue up, or when the watchdog finds a handler that blocked without notice. A reader ends when it
+// finds the queue empty while another one is available.
 
 const (
 	// smallMessageBytes fits a request with two names, and a reply with a symlink's target.
@@ -24,6 +24,8 @@ const (
 	// maxInlineReadBytes is the largest READ that is not worth running beside the next request. It is the
 	// size of the kernel's readahead.
 	maxInlineReadBytes = 128 << 10
+	// minLargeWriteBytes is the smallest WRITE that is.
+	minLargeWriteBytes = 64 << 10
 	// backlogThreshold is how often the caller changes, without the queue being empty, before a reader is added.
 	backlogThreshold = 16
 	// deviceRetryInterval is the pause after an unexpected error from the device.
@@ -55,6 +57,11 @@ type largeBuffer [MaxTransferBytes + smallMessageBytes]byte
 
 // largeBuffers are held by a handler only if its message needs one, so that blocked handlers take little memory.
 var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+
+// readBuffer fits the reply to a READ of the kernel's readahead, of which thousands may wait for the network.
+type readBuffer [maxInlineReadBytes + smallMessageBytes]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 
 type reader struct {
 	*Channel
@@ -128,7 +135,7 @@ func (r *reader) serveRequest() bool {
 		r.watchdog.postpone(r.lastRequestTime)
 	}
 
-	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && getTransferSize(header) > maxInlineReadBytes {
+	if r.isBacklogged(header.Pid) || r.delaysOtherCallers(header) {
 		r.EnsureReader()
 	}
 	if header.Opcode == opcodeRead && getTransferSize(header) >= maxInlineReadBytes {
@@ -137,7 +144,15 @@ func (r *reader) serveRequest() bool {
 	}
 	r.followCaller(header)
 	switch header.Opcode {
-	case opcodeRead, opcodeReadDir, opcodeReadDirPlus, opcodeGetXAttr, opcodeListXAttr, opcodeIoctl:
+	case opcodeRead:
+		if getTransferSize(header) <= maxInlineReadBytes {
+			reply := readBuffers.Get().(*readBuffer)
+			r.runHandler(header, request, reply[:])
+			readBuffers.Put(reply)
+			break
+		}
+		fallthrough
+	case opcodeReadDir, opcodeReadDirPlus, opcodeGetXAttr, opcodeListXAttr, opcodeIoctl:
 		reply := largeBuffers.Get().(*largeBuffer)
 		r.runHandler(header, request, reply[:])
 		largeBuffers.Put(reply)
@@ -145,6 +160,15 @@ func (r *reader) serveRequest() bool {
 		r.runHandler(header, request, r.reply[:])
 	}
 	return true
+}
+
+// delaysOtherCallers reports a request whose handler takes much longer than a lookup's. A lone writer delays nobody.
+func (r *reader) delaysOtherCallers(header *fuse.InHeader) bool {
+	size := getTransferSize(header)
+	if header.Opcode == opcodeWrite {
+		return size >= minLargeWriteBytes && header.Pid != r.follower.threadID.Load()
+	}
+	return size > maxInlineReadBytes
 }
 
 // isBacklogged counts a request of a thread. A lone caller can also keep the queue full, if it shares our core.

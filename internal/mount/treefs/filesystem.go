@@ -27,7 +27,9 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-const maxBackgroundRequests = 256
+// maxBackgroundRequests bounds the unanswered READs of the kernel's readahead. At the limit every further one waits, even for
+// a cached file, so it exceeds what the threads of a render node can have waiting for the network.
+const maxBackgroundRequests = 4096
 
 // Config describes a mount of either kind.
 type Config struct {
