@@ -11,31 +11,24 @@ import (
 type Table[State any] struct {
 	sync.Mutex
 	lastID    uint64
-	byID      map[uint64]*Inode[State]
+	byID      shardedMap[Inode[State]] // changes under the lock
 	pastFiles map[pastFileKey]*Inode[State]
 }
 
 // Initialize gives root the node ID fuse.FUSE_ROOT_ID.
 func (t *Table[State]) Initialize(root *Inode[State]) {
-	t.byID, t.pastFiles = make(map[uint64]*Inode[State]), make(map[pastFileKey]*Inode[State])
+	t.pastFiles = make(map[pastFileKey]*Inode[State])
 	t.AddLocked(root).lookupCount = 1
 }
 
-// Get returns the inode with nodeID, or nil.
-func (t *Table[State]) Get(nodeID uint64) *Inode[State] {
-	t.Lock()
-	defer t.Unlock()
-	return t.GetLocked(nodeID)
-}
-
-// GetLocked is Get under the table's lock.
-func (t *Table[State]) GetLocked(nodeID uint64) *Inode[State] { return t.byID[nodeID] }
+// Get returns the inode with nodeID, or nil. Every request calls it, so it does not need the table's lock.
+func (t *Table[State]) Get(nodeID uint64) *Inode[State] { return t.byID.get(nodeID) }
 
 // List returns the inodes that isListed accepts.
 func (t *Table[State]) List(isListed func(*Inode[State]) bool) (listed []*Inode[State]) {
 	t.Lock()
 	defer t.Unlock()
-	for _, known := range t.byID {
+	for known := range t.byID.iterateValues() {
 		if isListed(known) {
 			listed = append(listed, known)
 		}
@@ -49,7 +42,7 @@ func (t *Table[State]) AddLocked(added *Inode[State]) *Inode[State] {
 		t.lastID++
 		added.ID = t.lastID
 	}
-	t.byID[added.ID] = added
+	t.byID.set(added.ID, added)
 	return added
 }
 
@@ -83,7 +76,7 @@ func (t *Table[State]) AttachSynthetic(entry Entry[State], kind Kind, view PastV
 func (t *Table[State]) Retain(child *Inode[State]) (isKnown bool) {
 	t.Lock()
 	defer t.Unlock()
-	if isKnown = t.GetLocked(child.ID) == child; isKnown {
+	if isKnown = t.Get(child.ID) == child; isKnown {
 		child.lookupCount++
 	}
 	return isKnown
@@ -97,7 +90,7 @@ func (t *Table[State]) ForgetLocked(forgotten *Inode[State], lookupCount uint64)
 	if forgotten.lookupCount -= lookupCount; forgotten.lookupCount > 0 {
 		return false
 	}
-	delete(t.byID, forgotten.ID)
+	t.byID.remove(forgotten.ID)
 	for len(forgotten.entries) > 0 {
 		forgotten.entries[0].UnlinkLocked(forgotten)
 	}

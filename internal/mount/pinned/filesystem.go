@@ -115,7 +115,7 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	fs.inodes.Lock()
 	defer fs.inodes.Unlock()
-	fs.inodes.ForgetLocked(fs.inodes.GetLocked(nodeID), lookupCount)
+	fs.inodes.ForgetLocked(fs.inodes.Get(nodeID), lookupCount)
 }
 
 // StatFs implements fuse.RawFileSystem.

@@ -140,7 +140,7 @@ type cachedInode struct {
 func (t *inodeTable) walkCached(visit func(cachedInode) bool) {
 	t.Lock()
 	defer t.Unlock()
-	walkCachedLocked(cachedInode{inode: t.GetLocked(fuse.FUSE_ROOT_ID)}, visit)
+	walkCachedLocked(cachedInode{inode: t.Get(fuse.FUSE_ROOT_ID)}, visit)
 }
 
 func walkCachedLocked(top cachedInode, visit func(cachedInode) bool) {
