@@ -39,9 +39,12 @@ func (r *request) attachFile(entry dentry, file *openfile.File, state openfile.S
 	t := &r.fs.inodes
 	t.Lock()
 	defer t.Unlock()
-	attached := t.GetLocked(file.ID)
+	attached := t.Get(file.ID)
 	if attached == nil {
 		attached = t.AddLocked(&inode{ID: file.ID, Kind: nodes.CurrentFile, Identity: state.Node.Identity, State: inodeState{file: file}})
+		if pruned := t.addPrunableLocked(attached); len(pruned) > 0 {
+			go r.fs.Kernel.PruneNotify(pruned)
+		}
 	}
 	t.AttachLocked(entry, attached)
 	out.NodeId, out.Attr = file.ID, treefs.NewAttributes(state, state.InodeNumber)

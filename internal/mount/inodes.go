@@ -30,6 +30,8 @@ type inodeState struct {
 
 	appends    appendState
 	attributes fileAttributes
+	// wasOpened is set by each OPEN, and cleared by trimQueueLocked.
+	wasOpened atomic.Bool
 	// lastAttributes are those that the kernel got last for a current directory.
 	lastAttributes atomic.Pointer[fuse.Attr]
 }
@@ -48,6 +50,7 @@ type inodeTable struct {
 	// pendingReplies is indexed by thread ID.
 	pendingReplies map[uint32]pendingReply
 	fileLookups    fileLookups
+	pruneQueues    pruneQueues
 }
 
 func (t *inodeTable) initialize(root *inode) {

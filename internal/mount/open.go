@@ -142,6 +142,7 @@ func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func()
 	if err != nil {
 		return err
 	}
+	opened.State.wasOpened.Store(true)
 	out.Fh, out.OpenFlags = r.fs.files.Add(handle), cachingFlags[handle.Caching]
 	return nil
 }

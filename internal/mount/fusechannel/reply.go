@@ -89,6 +89,12 @@ func (c *Channel) EntryNotify(parentID uint64, name string) fuse.Status {
 	return c.sendNotification(fuse.NOTIFY_INVAL_ENTRY, getBytes(&fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}), append([]byte(name), 0))
 }
 
+// PruneNotify makes the kernel forget those of the inodes that are not in use, with their pages. It fails before Linux 6.18.
+func (c *Channel) PruneNotify(nodeIDs []uint64) fuse.Status {
+	list := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(nodeIDs))), len(nodeIDs)*int(unsafe.Sizeof(nodeIDs[0])))
+	return c.sendNotification(fuse.NOTIFY_PRUNE, getBytes(&fuse.NotifyPruneOut{Count: uint32(len(nodeIDs))}), list)
+}
+
 // InodeNotifyStoreCache copies data, of at most MaxTransferBytes, into the kernel's pages of an inode.
 func (c *Channel) InodeNotifyStoreCache(nodeID uint64, offset int64, data []byte) fuse.Status {
 	return c.sendNotification(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(offset), Size: uint32(len(data))}), data)
