@@ -165,7 +165,7 @@ func TestFastStreamLosesNoBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := openCache(t, vfs.NewMem(), 1, 0)
 		var hashes []id.Hash
-		for serial := range minQueueCapacity>>20 + 16 {
+		for serial := range MinQueueCapacity>>20 + 16 {
 			hashes = append(hashes, putBlocks(cache, serial, 1, 1<<20)...)
 			time.Sleep(time.Millisecond)
 		}

@@ -18,7 +18,7 @@ const (
 
 	// A direct write that leaves more than maxDirectQueuedBytes in the queue was too slow. The page cache then takes the
 	// writes for directPauseFactor times its duration, which bounds the share of time that a slow disk can cost.
-	maxDirectQueuedBytes = minQueueCapacity / 4
+	maxDirectQueuedBytes = MinQueueCapacity / 4
 	directPauseFactor    = 20
 )
 

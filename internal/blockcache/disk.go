@@ -18,9 +18,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-// minQueueCapacity is the least that may wait to be written to the disk tier. Half of the memory tier's size may, because
+// MinQueueCapacity is the least that may wait to be written to the disk tier. Half of the memory tier's size may, because
 // the queue shares its blocks with that tier.
-const minQueueCapacity = 64 << 20
+const MinQueueCapacity = 64 << 20
 
 // diskTier is a set of append-only segments (eviction.go), which one goroutine writes (writer.go).
 type diskTier struct {
@@ -226,7 +226,7 @@ func (d *diskTier) put(hash id.Hash, data []byte) {
 	_, isOnDisk := d.mu.locations[block.key]
 	switch _, isQueued := d.mu.queuedData[block.key]; {
 	case isOnDisk, isQueued, d.mu.isClosed:
-	case d.queuedBytes.Load()+block.getQueuedSize() > max(minQueueCapacity, d.config.MemoryBytes/2):
+	case d.queuedBytes.Load()+block.getQueuedSize() > max(MinQueueCapacity, d.config.MemoryBytes/2):
 		d.skippedBytes.Add(float64(len(data)))
 	default:
 		d.enqueueLocked(block)

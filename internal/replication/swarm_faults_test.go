@@ -153,7 +153,7 @@ func TestHangingDiskCacheStopsNoRead(t *testing.T) {
 		_, reader := addSourceAndReader(t, c, hashes[:40])
 		defer close(disk.resumed)
 		filler := blockslice.NewWhole(make([]byte, largeBlockSize))
-		for range 2 * blockcache.MaxQueuedBytes / largeBlockSize {
+		for range 2 * blockcache.MinQueueCapacity / largeBlockSize {
 			reader.Cache.Put(id.HashBlock(newRandomBlock(32)), filler)
 		}
 		require.Less(t, measureLoad(t, reader, hashes[:80], 40)+measureLoad(t, reader, hashes[80:100], 1), slowPeerDelay)

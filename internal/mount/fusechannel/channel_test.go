@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -112,6 +113,26 @@ func TestDataAndNotificationsReachTheKernel(t *testing.T) {
 	defer file.Close()
 	_, err = file.Write(f.content)
 	require.NoError(t, err)
+}
+
+func TestPruneDropsAnInodeOnlyWhileItIsNotInUse(t *testing.T) {
+	f := mountTestFileSystem(t, nil)
+	if f.channel.PruneNotify([]uint64{fileNodeID}) == fuse.EINVAL {
+		testenv.SkipOptional(t, "FUSE_NOTIFY_PRUNE needs Linux 6.18")
+	}
+	isKnownAfterPrune := func() bool {
+		assert.Equal(t, fuse.OK, f.channel.PruneNotify([]uint64{fileNodeID + 1, fileNodeID}))
+		return f.channel.InodeNotify(fileNodeID, -1, 0) != fuse.ENOENT
+	}
+	file, err := os.Open(f.directory + "/file")
+	require.NoError(t, err)
+	defer file.Close()
+	require.True(t, isKnownAfterPrune())
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	require.NoError(t, err)
+	require.NotContains(t, path, "deleted")
+	require.NoError(t, file.Close())
+	require.Eventually(t, func() bool { return !isKnownAfterPrune() }, testTimeout, time.Millisecond) // The RELEASE holds the inode.
 }
 
 func TestBlockedHandlersDoNotStopOtherRequests(t *testing.T) {

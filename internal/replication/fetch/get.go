@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// warmBatchSize blocks of the default size fit into the cache's write queue.
+	// warmBatchSize bounds the blocks that Warm holds in memory.
 	warmBatchSize = 128
 
 	// localReaderCount limits the goroutines that read one batch from the local disk.
