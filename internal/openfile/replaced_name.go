@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"path"
+	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -56,37 +57,48 @@ func (h *Handle) findReplacingDirectory(ctx context.Context) (replacing id.Ident
 	if directoryPath == "/" || !path.IsAbs(directoryPath) {
 		return replacing, nil
 	}
+	var isUnmoved bool
 	err = t.tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
-		replacing, err = t.resolveDirectory(ctx, snapshot, directoryPath, h.directory)
+		isUnmoved, err = t.isDirectoryAt(ctx, snapshot, directoryPath, h.directory)
 		return err
 	})
-	if err != nil || replacing.IsZero() || replacing == h.directory {
-		return id.Identity{}, err
+	if isTransient(err) {
+		return replacing, err
+	} else if err != nil || isUnmoved {
+		return replacing, nil //nolint:nilerr // A damaged ancestor does not keep the file from being saved.
 	}
 	// A working directory may have moved before the open, which then has not used this path.
-	opened, err := t.resolveDirectory(ctx, t.tree.At(h.openIndex), directoryPath, h.directory)
-	if err == nil && opened != h.directory {
-		return id.Identity{}, nil
+	if wasAtPath, err := t.isDirectoryAt(ctx, t.tree.At(h.openIndex), directoryPath, h.directory); err == nil && !wasAtPath {
+		return replacing, nil
+	}
+	var location namespace.Location
+	err = t.tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
+		location, err = t.Namespace.ResolveAt(ctx, snapshot, new(namespace.Credentials), directoryPath, true) // UID 0 searches every directory.
+		return err
+	})
+	if isTransient(err) {
+		return replacing, err
+	} else if err == nil && location.Node.IsDirectory() && location.Node.Identity != h.directory {
+		replacing = location.Node.Identity
 	}
 	return replacing, nil
 }
 
-// resolveDirectory returns what directoryPath leads to, or zero. It does not load expected, whose entries may change often.
-// It fails only if the cluster does not answer or the tree has expired.
-func (t *Table) resolveDirectory(ctx context.Context, snapshot *tree.Snapshot, directoryPath string, expected id.Identity) (id.Identity, error) {
-	superuser := new(namespace.Credentials)
-	parentPath, name := path.Split(directoryPath)
-	location, err := t.Namespace.ResolveAt(ctx, snapshot, superuser, parentPath, true)
-	if err == nil && location.Node.IsDirectory() {
-		if entry, isFound, _ := t.tree.Versions.LookupEntry(ctx, location.Node.Root.Content, name); isFound && entry.Identity == expected {
-			return expected, nil
+// isDirectoryAt reports whether directoryPath leads to expected without a symlink. It depends only on the entries along that
+// path, so that changes of other names end no lease that it needs.
+func (t *Table) isDirectoryAt(ctx context.Context, snapshot *tree.Snapshot, directoryPath string, expected id.Identity) (bool, error) {
+	identity := id.RootIdentity
+	for name := range strings.SplitSeq(directoryPath[1:], "/") {
+		parent, err := snapshot.Load(ctx, identity)
+		if err != nil || !parent.IsDirectory() || parent.IsLost() {
+			return false, err
 		}
-		location, err = t.Namespace.ResolveAt(ctx, snapshot, superuser, directoryPath, true)
+		entry, isFound, err := t.tree.Versions.LookupEntry(ctx, parent.Root.Content, name)
+		if err != nil || !isFound {
+			return false, tree.ClassifyBlockError(err)
+		}
+		t.Namespace.LimitToLookup(snapshot, parent, name)
+		identity = entry.Identity
 	}
-	if isTransient(err) || errkind.Of(err) == errkind.Expired {
-		return id.Identity{}, err
-	} else if err != nil || !location.Node.IsDirectory() {
-		return id.Identity{}, nil //nolint:nilerr // The path leads nowhere.
-	}
-	return location.Node.Identity, nil
+	return identity == expected, nil
 }

@@ -17,4 +17,5 @@ descriptor has been locked, or if the path had led elsewhere already at the open
 | Resolve beside the commit, and list the save afterwards | Rejected: the editor would report success |
 | Resolve before the commit, without loading the file's own directory | Built. The leases of the open's path walk answer it |
 
-Cost: one ring read if those leases have ended or never existed, as after a relative path or with `disable_read_leases`. A process that has not read the file pays nothing.
+Cost: one ring read if those leases have ended, as with `disable_read_leases` or a descriptor that was open for long. A process that has not read the file pays nothing.
+The calls to the ring were counted on a local cluster, for a read and a save three directories deep, by an absolute and by a relative path. 200 in a row made 16 or 17 reads before and 14 after, and 6 with pauses of 2 s made 6 either way.
