@@ -12,4 +12,15 @@ On a local disk the time that `fstat` gave after the last write is final. `git` 
 Tried: a save got the time of its commit if that came over a second after the last write. With a wait of 1.5 s the source was then newer than the target, but its time differed from the one that its writer had seen,
 also with no other workstation involved. With no wait the test still failed. It was not kept, because it breaks the behavior of a local disk on one workstation for a part of this bug.
 
-Not tried: moving the time only if another workstation has looked the old version up. Lookups under a lease leave no record.
+Tried: using the commit's time only if the old version may have been used meanwhile. No node records a read: the leader forgets a lease when it ends, and learns of one only after the root block, which has the time, is hashed.
+So the attempt took any commit between the `fstat` and the `close` as the sign, at the price of one ring read for such a rewrite. Five runs of each case on a local cluster:
+
+| Between `fstat` and `close` | The time should move | It moved |
+|---|---|---|
+| Another workstation builds into the tree | Yes | 5 |
+| It builds onto its local disk | Yes | 1 |
+| It makes an unrelated commit | No | 5 |
+| The same workstation makes one | No | 5 |
+| Nothing | No | 0 |
+
+A studio always has unrelated commits, so this is the first attempt again, and it was not kept. A fix needs the leader to watch the pointer from the `fstat` on, through failovers and standbys.
