@@ -1,10 +1,14 @@
 package namespace
 
 import (
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
 )
 
 // batchPhase is a step of one attempt to commit a directory's batch.
@@ -54,11 +58,16 @@ func (t *attemptTimer) startPhase(next batchPhase) {
 }
 
 func (t *attemptTimer) endAttempt(operationCount int, err error) {
-	t.startPhase("")
-	if err != nil {
-		t.metrics.attempts.WithLabelValues("failed").Inc()
-		return
+	result := "failed"
+	switch _, isDuplicate := errors.AsType[*pointer.DuplicateError](err); {
+	case err == nil:
+		result = "committed"
+		t.metrics.operations.Add(float64(operationCount))
+	case isDuplicate:
+		result = "duplicate"
+	case errors.Is(err, tree.ErrRetry):
+		result = "outdated_at_" + string(t.phase)
 	}
-	t.metrics.attempts.WithLabelValues("committed").Inc()
-	t.metrics.operations.Add(float64(operationCount))
+	t.metrics.attempts.WithLabelValues(result).Inc()
+	t.startPhase("")
 }

@@ -144,6 +144,16 @@ func TestBatcherCommitsTheRootThatItsOriginStored(t *testing.T) {
 	})
 }
 
+func TestBatcherRefreshesAHintThatTheBaseContradicts(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
+		source := d.getEntry("frame.tmp")
+		source.Base = namespace.GetBase(d.createAndSave(t, d.origins[0], source.Name))
+		_, err := d.origins[1].Rename(t.Context(), superuser, source, d.getEntry("frame"), namespace.RenameReplace) // It has not seen the file.
+		require.NoError(t, err)
+		require.Zero(t, d.batcherRing.failureCount.Load())
+	})
+}
+
 func TestWrongPredictionChangesNoResult(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
 		origin, other, source := d.origins[0], d.origins[1], d.getEntry("frame.tmp")

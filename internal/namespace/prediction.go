@@ -74,11 +74,20 @@ func (n *Namespace) rememberNode(node tree.Node, encoded *namespacepb.Node) {
 	}
 }
 
-// rememberKnownNodes lets the batcher draft operation without a pointer read or a fetch.
-func (n *Namespace) rememberKnownNodes(operation *namespacepb.Operation) {
+// refreshHints brings the batcher's hints of the files of operation up to date before it joins a batch, in which an
+// outdated one would make all operations conflict. After a prediction that needs no I/O.
+func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Operation) {
 	for _, encoded := range operation.KnownNodes {
 		if node, err := decodeNode(encoded); err == nil {
 			n.rememberNode(node, encoded)
+		}
+	}
+	for _, base := range []Base{decodeBase(operation.SourceBase), decodeBase(operation.TargetBase)} {
+		if base.Check(n.Tree.GetLastSeen(base.Identity)) != nil {
+			_ = n.Tree.Read(ctx, func(snapshot *tree.Snapshot) error { // The batch meets any error again.
+				_, err := snapshot.Load(ctx, base.Identity)
+				return err
+			})
 		}
 	}
 }
