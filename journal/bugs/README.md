@@ -375,6 +375,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |
 | 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |
 | 3 | [A bucket stayed unproven for good after all of its holders had returned](bucket-stays-unproven-after-holders-return.md) |
+| 3 | [The set-up of two archive scenarios depended on placement](archive-scenario-needs-a-placement.md) |
 | 3 | [A peer that had just started took live neighbors for absent, and refused a drain](starting-peer-suspects-live-neighbors.md) |
 | 3 | [`publish` and `import` uploaded everything if their peer had not yet read the quota](transfer-misses-a-new-quota.md) |
 | 3 | [`publish` and `import` uploaded everything before a quota refused it](transfer-uploads-past-quota.md) |

@@ -1,0 +1,56 @@
+# A local pass that predicts CI
+
+## Problem
+
+`.ci/run` failed on 62e90e5 on an idle machine with 32 cores, in different tests each time, and took 16 to 22 minutes. A pass said little about the next run.
+`synctest` fixes the clock, but neither the order of goroutines nor the random numbers, which decide placement. A failure could not be replayed, so one had stayed unexplained after 700 repetitions.
+
+All three tests that were known to fail by chance had found a bug of the product. No bound changed, and nothing is retried.
+
+| Test | Cause |
+|---|---|
+| `import` and `publish` over a quota | [A batch used a table of quotas of any age](bugs/transfer-misses-a-new-quota.md) |
+| `peer drain` after a restart | [A remembered failed dial made a starting peer suspect live neighbors](bugs/starting-peer-suspects-live-neighbors.md) |
+| `TestReturningHolderDoesNotDenyTheSavesThatItMissed` | [Surplus members resigned at once, each counting on another](bugs/bucket-stays-unproven-after-holders-return.md) |
+| The set-up of two archive scenarios | [The test needed a block that two given peers lack](bugs/archive-scenario-needs-a-placement.md) |
+
+## Deterministic tests on a fake clock
+
+The simulation already had a runtime with a seeded scheduler. The question was how to run the existing calls of `synctest.Test` on it, unchanged and in parallel.
+
+| Option | Result |
+|---|---|
+| Replace `synctest.Run` by the simulation's loop, with `-parallel 1` | Tried on one package by an independent tester (a model), and deterministic. It lacks `synctest.Wait` and the check for leaked goroutines, and a package takes one core |
+| A generator for each bubble, in one process | Not built. Bubbles share mutexes, pools and lazily built tables, and the first user of such a table draws its hash seed |
+| A runner that starts each top-level test as a process | Not built. It replaces the output of `go test`, runs parallel subtests in turn, and moves the tests without a bubble to one core |
+| The patched `synctest.Test` starts the test binary again, for that test alone | Chosen. `go test` and `t.Parallel` work as before, and a test's result depends on no other |
+
+The child keeps Go's own `synctest`, which decides when the clock advances and finds leaks. The patch only selects the next goroutine.
+The child runs the closest parallel ancestor with all of its sequential subtests, because a test may add up their results.
+
+What failed: the parent ends its copy of the test with `runtime.Goexit`, and `rapid.SyncTest`, which starts its bubble on another goroutine, reported that as a failure. There the parent now skips each bubble.
+
+Outside a bubble, each goroutine has a generator, which `math/rand`, `crypto/rand` and rapid's seed draw from. So no test needed an edit, and a new test is seeded without one.
+Maps do not draw from it, because a poll that runs once more would shift a fault schedule.
+
+The gain by itself: the unexplained failure appeared on 3 of about 1,900 seeds, replayed on the first try in a binary with added prints, and was fixed within minutes.
+
+Not seeded: the timing of real processes, their keys and so their placement, and `/dev/urandom` in the scenarios' scripts, whose content decides nothing without the keys.
+
+A seed does not remove a thin margin. It moves the failure from CI to the developer's run of the same source.
+
+## Time
+
+The 506 scenarios outside the known issues took 4,250 s and 4,080 CPU seconds in all, on a saturated machine. So the average one uses one core, and it counted as 12 nodes, or four cores.
+394 take under 10 s, and the longest 164 s. With 14 at once, at a low priority and beside a run queue of 100, all of them passed in 6 minutes.
+
+| Change | Effect |
+|---|---|
+| A scenario counts by its measured CPU time, and the longest start first | 16 to 32 at once instead of 8, and 5 to 10 instead of 2 while the cores are saturated |
+| The 31 scenarios of known issues need a flag | They cannot fail, and each may take 10 minutes |
+| The packages without clusters run first | Their CPU time no longer saturates the cores, which cut the clusters' capacity to a third |
+
+These were not timed one by one, because the machine was never idle.
+
+The scenarios' 197 sleeps were read and kept. Nearly all are the length of a fault, a timer of the product, or the time in which something must *not* happen, and none failed in that run.
+The assertions on real time are promises of progress, so a longer wait for their condition would loosen them.
