@@ -41,6 +41,9 @@ On a real cluster, with 384 MiB in 96 files, `disk_cache = "256MiB"` and `memory
 |---|---|---|---|
 | 62e90e5 | 410 | 405 | 403 |
 | Batches of 4 MiB, three runs | 408, 407, 407 | 206, 179, 192 | 159, 145, 160 |
+| Batches of at most a quarter of a segment (chosen), three runs | 403, 403, 405 | 157, 162, 158 | 158, 158, 158 |
+
+A batch of half a segment made segments overshoot their size, and so the probation segments displaced more.
 
 The old copy of each hit in the oldest quarter is gone: it would have rewritten the whole tier in every frame. A segment of which half is read is
 renewed in place, and only the hits of other segments are copied.

@@ -19,11 +19,26 @@ a buffer of that size, and not 1 MiB. The kernel lowers the limit of an unprivil
 ## Lookups waited behind bulk writes
 
 The only reader ran each WRITE's handler, so a lookup waited for up to one from each writer. A WRITE of 64 KiB or more now starts another reader,
-unless the previous request came from the same thread.
+unless the previous request came from the same thread. **The aim of twice the quiet time is not shown.**
+
+| Beside eight writers, alternating | Without | With |
+|---|---|---|
+| A model whose WRITE sleeps for 1 ms: median lookup in µs (16 when quiet) | 1,070, 1,302, 1,220 | 196, 66, 290 |
+| The same: WRITEs in 1.2 s | 2,681, 1,709, 2,342 | 1,545, 1,716, 2,198 |
+| Pumalo: median of three warm loads of 2,000 files, in s (0.3 when quiet) | 1.1, 2.7, 1.5, 0.9 | 1.4, 1.7, 1.5, 1.6 |
+
+The real runs show no gain. The peer was short of CPU in them, so they need repeating on an idle machine. A reader also counts as available
+while the kernel copies a WRITE's megabyte to it, so a lookup still waits for those copies. Removing that needs several readers that wait at once.
 
 ## Locks
 
-Node IDs and handles are in 32 shards each, so finding them takes no global mutex.
+Node IDs and handles are in 32 shards each, so finding them takes no global mutex. **No gain was measured.** `BenchmarkTablesOfAnOpen` took 156-166 ns
+before and 163-197 after on one thread, and 305-378 and 352-401 on 16, which on that machine hardly ran at once. The peer likewise got less than one core
+beside 16 callers. Whether the shards pay must be measured on an idle machine.
+
+A failed lookup still takes these global locks, by reading: the inode table's three times (`beginWalkStep`, `GetEntryPath`, `getPermissionChange`), the
+profile recorder's and go-fuse's twice each, and those of `openfile.Table`, the lease cache and the running clock. A path that is read without the lock would be
+wrong during a rename, so it would have to be cached for each directory. go-fuse's could be divided among several `ProtocolServer`s. Neither was built.
 
 ## Memory after a walk
 
@@ -35,3 +50,11 @@ The kernel keeps each inode until the machine lacks memory, and the daemon has a
 | `FUSE_NOTIFY_PRUNE` | Chosen. It drops only what is not in use. It needs Linux 6.18, so older kernels behave as before |
 
 Files that were never opened have no pages, and 16,384 are kept. Opened ones have their own limit of 131,072, so that `du` does not drop a shot's pages.
+
+| RSS in MiB during `find`, with `memory_cache = "64MiB"` | Start | 100,000 files | 200,000 | 300,000 | 400,000 |
+|---|---|---|---|---|---|
+| Without pruning | 177 | 504 | 758 | 1,042 | 1,277 |
+| With it, two runs | 170, 160 | 431, 474 | 467, 503 | 532, 590 | 596, 612 |
+
+The live heap fell from 655 to 267 MB. The inodes have left its largest items, and about 90 MB of the rest are profiles. The RSS still grows,
+and a million files were not measured. Pinned mounts and views prune nothing, because they do not see which inodes the kernel uses.
