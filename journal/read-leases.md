@@ -14,7 +14,7 @@ machine, so that is at least 135 ms of each load, and much more when the process
 | After a lapse | Drop everything; or send all pointers for revalidation; or keep the session at the leader | The leader keeps the session and queues its revocations. The next ordinary read returns them, which revalidates everything in one round trip. That is what makes a short lease cheap |
 | Quorum check | A separate renewal protocol; or part of each read | Part of each read, which already has one. Leases add one method, the revocation |
 | The writer's own lease | Revoke it like any other; or let the writer track it | The writer tracks it. A save nearly always follows the writer's own lookup, so revoking would add a round trip to almost every commit and another to the next lookup. After a commit with an unknown outcome the peer abandons all its leases |
-| Busy pointers | No lease on a recently changed pointer; or count revocations | Count them: at most 8 rounds a second. Refusing by age would exclude a just-published shot, which needs leases most |
+| Busy pointers | No lease on a recently changed pointer; or count revocations | Count them: at most 8 rounds a second; a directory is then [leased in parts](partial-leases.md). Refusing by age would exclude a just-published shot, which needs leases most |
 | Partly leased path | Read only the missing pointers; or all | All. The answer then has one commit index, so a second run is final and a busy directory cannot starve its readers |
 | Leader's memory | A bit matrix of hashed identities; or exact lists | Exact lists, with a limit. With 2^20 slots, a peer with 50,000 leases would be called for 5% of all writes |
 
@@ -122,6 +122,40 @@ not cancelable, and `TestUnreachableHolderDelaysOnlyItsPointers` covers it.
 A new session dropped the old one's entries with their hold times, so a peer acknowledged a new leader's reclaim while its
 kernel still held a directory's name. Delaying that acknowledgement would add up to 200 ms to every failover. Instead only
 batches that move or remove a directory wait, until 330 ms after the election. `TestHoldOutlastsAFailover` covers it.
+
+## One slow holder delayed every save
+
+A peer had two commit batches in flight, and the leader held a batch until the last revocation of any of its transactions. Two saves of files that a
+stuttering peer had read therefore blocked all others of that writer.
+
+| Option | Verdict |
+|---|---|
+| More batches in flight | With 32, a busy peer hardly shares requests, and a transaction still waits for the others in its batch. Tried earlier on 245 machines, it gained nothing by itself |
+| The leader commits the unblocked part of a batch | The batch is the unit of retry, so every member would have to record a partial result. That needs a format level |
+| Pace batches by time: with n in flight, the next follows after n times 0.5 ms | Chosen. No batch waits for an answer, and n grows with the square root of the latency |
+| The leader answers, after 10 ms and without effect, which holder each transaction waits for, and the peer regroups them | Chosen too. It costs a round trip, and only for a mixed batch. A repeated batch is never split, since its first attempt may have been applied |
+| No new leases for a holder that answers late | Only on what was revoked from it, for 10 s after a second answer later than 100 ms. The slowest machines set a load's p99, and without any leases each of their calls would be a ring read |
+
+A holder was stopped for 250 ms of every 300 while it read four files that another peer kept saving. Eight peers, one run each, on a machine with a
+load average of 140. The three changes were not timed apart; each has a test on the fake clock.
+
+| p50/p99, ms | 62e90e5 | Now |
+|---|---|---|
+| A save of a file that nobody reads | 222/308 | 5.8/40 |
+| A save of one of the four | 108/438 | 5.9/179 |
+
+`pumalo bench ring --phases commits --duration 4s --identities 50000`, alternating on that machine, gave 77,400 and 69,200 commits a second before, and
+79,800 and 79,900 after, at 13.3 and 12.5 against 12.8 and 12.6 µs of the busiest member's CPU for each. Its p99 was 65 and 69 ms against 72 and 79.
+
+One cost: while the leader is silent, more transactions are sent, so more of those whose callers time out have an unknown outcome.
+
+## Slow calls added load
+
+- A call that took 200 ms started probes of every member, at intervals from 2 ms, and again for each such call. They now start at 50 ms, and slow to
+  150 ms while the leader answers them. The pause in commits was 33 ms before and 31 after with the leader killed, and 743 and 719 with it paused (medians of three).
+- A read whose followers were 3 ms late asked the leader to confirm its term. That is now limited to one read in 20, with a burst of 8; the others wait up to 200 ms.
+
+Not built: a renewal that the leader confirms through its own heartbeats, instead of two probes by the peer. It would save a reading peer 20 small calls a second.
 
 ## Do the tests notice?
 

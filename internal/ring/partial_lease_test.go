@@ -1,6 +1,8 @@
 package ring_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -138,5 +140,28 @@ func TestQuietDirectoryIsLeasedWholeAgain(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		h.requireCurrent(true)
+	})
+}
+
+func TestOwnChangeSuspendsOnlyItsClasses(t *testing.T) {
+	runWithPartHolder(t, func(h *partHolder) {
+		for _, address := range h.GetAddresses() {
+			h.Network.SetReachable(address, holderAddress, false)
+		}
+		var commit sync.WaitGroup
+		commit.Go(func() { h.changeClass(h.reader, readClass) })
+		time.Sleep(20 * time.Millisecond)
+		require.Greater(h.t, h.readPointer(h.identity).Index, h.known.Index, "the change is committed, and its sender does not know")
+
+		readWithoutRing := func(classes ...pointer.NameClass) error {
+			ctx, cancel := context.WithTimeout(h.t.Context(), time.Millisecond)
+			defer cancel()
+			_, _, err := h.reader.ReadParts(ctx, []id.Identity{h.identity}, []pointer.PartialRead{{Known: h.known, Classes: classes}})
+			return err
+		}
+		require.NoError(h.t, readWithoutRing())
+		require.Error(h.t, readWithoutRing(readClass))
+		h.Network.Heal()
+		commit.Wait()
 	})
 }

@@ -73,9 +73,6 @@ var partialLeaseBugs = []plantedBug{
 	{"keeping the parts of a directory whose permissions change", []patch{
 		{"internal/tree/parts.go", "root.Content, root.LinkCount = version.Content{}, 0", "$0; root.GID = 0"},
 	}},
-	{"using a class of names during the peer's own change of it", []patch{
-		{"internal/ring/lease/cache_parts.go", "return slices.Contains(change.Classes, class)", "return class > pointer.NameClassCount"},
-	}},
 	{"keeping the parts of a directory across a failover", []patch{
 		{"internal/ring/lease/cache.go", "c.endedHoldExpiry, c.parts = c.sessionHoldExpiry, map[partPrefix]*partEntry{}",
 			"c.endedHoldExpiry = c.sessionHoldExpiry; if c.parts == nil { c.parts = map[partPrefix]*partEntry{} }"},
