@@ -147,7 +147,7 @@ load average of 140. The three changes were not timed apart; each has a test on 
 `pumalo bench ring --phases commits --duration 4s --identities 50000`, alternating on that machine, gave 77,400 and 69,200 commits a second before, and
 79,800 and 79,900 after, at 13.3 and 12.5 against 12.8 and 12.6 µs of the busiest member's CPU for each. Its p99 was 65 and 69 ms against 72 and 79.
 
-One cost: while the leader is silent, more transactions are sent, so more of those whose callers time out have an unknown outcome.
+With hundreds of peers this sent the leader too many requests, so it now [sets the interval](leader-request-rate.md). Another cost: while the leader is silent, more transactions are sent, so more of those whose callers time out have an unknown outcome.
 
 ## Slow calls added load
 

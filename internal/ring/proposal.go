@@ -50,18 +50,22 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	if err != nil {
 		return nil, err
 	}
-	var result *ringpb.BatchResult
+	response := &ringpb.CommitResponse{RequestIntervalNanoseconds: int64(r.pacer.recordCommit())}
+	var leases *lease.Table
 	if err = r.reservations.BeginAttempt(ctx, batch); err == nil {
-		result, err = r.replicateBatch(ctx, batch, encodedBatch)
+		leases = r.leases.Load()
+		response.Result, err = r.replicateBatch(ctx, leases, batch, encodedBatch)
 	}
-	isReserved := r.reservations.EndAttempt(batch, result)
+	response.IsReserved = r.reservations.EndAttempt(batch, response.Result)
 	if split, isSplit := errors.AsType[*lease.SplitError](err); isSplit {
-		return &ringpb.CommitResponse{Header: r.newHeader(), BlockingSessions: split.BlockingSessions}, nil
-	}
-	if err != nil {
+		response.BlockingSessions = split.BlockingSessions
+	} else if err != nil {
 		return nil, err
+	} else if batch.Lease != nil {
+		response.Lease = leases.Renew(batch.Lease)
 	}
-	return &ringpb.CommitResponse{Header: r.newHeader(), Result: result, IsReserved: isReserved}, nil
+	response.Header = r.newHeader()
+	return response, nil
 }
 
 func (r *replica) endReservation(_ context.Context, priority *ringpb.Priority) (*ringpb.Empty, error) {
@@ -69,8 +73,7 @@ func (r *replica) endReservation(_ context.Context, priority *ringpb.Priority) (
 	return &ringpb.Empty{}, nil
 }
 
-func (r *replica) replicateBatch(ctx context.Context, batch *ringpb.Batch, encodedBatch []byte) (_ *ringpb.BatchResult, err error) {
-	leases := r.leases.Load()
+func (r *replica) replicateBatch(ctx context.Context, leases *lease.Table, batch *ringpb.Batch, encodedBatch []byte) (_ *ringpb.BatchResult, err error) {
 	if leases == nil {
 		return nil, r.newNotLeaderError()
 	}

@@ -31,6 +31,7 @@ func (r *replica) newHeader() *ringpb.Header {
 }
 
 func (r *replica) answerProbe(request *ringpb.ProbeRequest) *ringpb.ProbeResponse {
+	r.pacer.otherCount.Add(1)
 	response := &ringpb.ProbeResponse{Header: r.newHeader()}
 	if membership := r.store.GetMembership(); membership.Version > request.MembershipVersion {
 		response.Membership = membership
@@ -44,6 +45,7 @@ type queryHandler func(r *replica, ctx context.Context, query *ringpb.Query, ans
 // answerQuery checks the preconditions that every query has. A leader's answer is linearizable once the client has
 // seen that no majority had left the header's term when the read began.
 func (handle queryHandler) answerQuery(r *replica, ctx context.Context, query *ringpb.Query) (*ringpb.Answer, error) { //nolint:revive // has the signature of a method expression
+	r.pacer.otherCount.Add(1)
 	answer := &ringpb.Answer{Header: r.newHeader()}
 	if query.RequiresLeader && !answer.Header.IsLeader {
 		return nil, r.newNotLeaderError()

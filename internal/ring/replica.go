@@ -52,6 +52,7 @@ type replica struct {
 	leases       atomic.Pointer[lease.Table] // of leadership, for use without the mutex
 	checkpoints  checkpointTable
 	reservations reservation.Table
+	pacer        pacer
 	lastMark     mark // owned by the appender
 
 	mutex      sync.Mutex // release it with unlockAndSend

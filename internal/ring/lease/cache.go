@@ -41,6 +41,7 @@ type Cache struct {
 	sessionNumber uint32
 	appliedCount  uint64 // of the session's revocations
 	expiry        time.Duration
+	lastUse       time.Duration // of any lease
 	isRenewing    bool
 	entries       map[id.Identity]*entry
 	// commitCounts has the identities that this peer is swapping, whose entries are unusable meanwhile.
@@ -110,7 +111,7 @@ func (c *Cache) Get(identities []id.Identity, partialReads []pointer.PartialRead
 		}
 		pointers[index] = partialReads[position].Known
 	}
-	if c.expiry-now < renewalMargin && !c.isRenewing {
+	if c.lastUse = now; c.expiry-now < renewalMargin && !c.isRenewing {
 		c.isRenewing = true
 		go c.renew(c.takeUsedDirectoriesLocked())
 	}
@@ -141,10 +142,32 @@ func (c *Cache) BeginRead(query *ringpb.Query, parts []*ringpb.PartRequest) *Rea
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	query.Lease = &ringpb.LeaseRequest{
+	read := c.beginReadLocked(parts)
+	query.Lease = read.request
+	return read
+}
+
+// BeginRenewal adds a renewal to batch, before it is sent, if the leases are in use. Unless it returns nil, the caller then
+// calls EndRead.
+func (c *Cache) BeginRenewal(batch *ringpb.Batch) *Read {
+	if batch.Lease = nil; c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.term == 0 || c.clock()-c.lastUse > Duration {
+		return nil
+	}
+	read := c.beginReadLocked(nil)
+	batch.Lease = read.request
+	return read
+}
+
+func (c *Cache) beginReadLocked(parts []*ringpb.PartRequest) *Read {
+	request := &ringpb.LeaseRequest{
 		Token: c.token, Address: c.address, Term: c.term, SessionNumber: c.sessionNumber, AppliedCount: c.getAcknowledgedCountLocked(), Parts: parts,
 	}
-	read := &Read{request: query.Lease, sendTime: c.clock()}
+	read := &Read{request: request, sendTime: c.clock()}
 	c.reads = append(c.reads, read)
 	return read
 }

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -110,7 +111,7 @@ func (t *Table) Grant(term uint64, request *ringpb.LeaseRequest, identities []id
 	holder := t.sessionsByToken[request.Token]
 	if holder == nil || holder.pointerCount >= maxPointersPerSession {
 		t.lastSessionNumber++
-		holder = &session{number: t.lastSessionNumber, token: request.Token, address: request.Address, acknowledged: make(chan struct{})}
+		holder = &session{number: t.lastSessionNumber, token: request.Token, address: strings.Clone(request.Address), acknowledged: make(chan struct{})}
 		t.sessions[holder.number], t.sessionsByToken[holder.token] = holder, holder
 	}
 	if request.Term == term && request.SessionNumber == holder.number {
@@ -130,6 +131,12 @@ func (t *Table) Grant(term uint64, request *ringpb.LeaseRequest, identities []id
 		}
 	}
 	return grant
+}
+
+// Renew is Grant, without identities, for a request that came with a batch which has since committed in the table's term.
+// No later leader had been elected when it was sent.
+func (t *Table) Renew(request *ringpb.LeaseRequest) *ringpb.LeaseGrant {
+	return t.Grant(t.config.Term, request, nil)
 }
 
 func (t *Table) addHolderLocked(identity id.Identity, holder *session) bool {

@@ -67,7 +67,8 @@ func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, bloc
 		}
 		blocks = nil
 	}
-	if pending.priority != nil { // It bypasses the queue, whose active batches may be waiting for it at the leader.
+	// Other batches may be waiting at the leader for one with a priority. One with several operations is a directory's batch already.
+	if pending.priority != nil || blocks == nil && len(pending.transaction.Operations) > 1 {
 		c.sendBatch(ctx, []*pendingCommit{pending}, nil)
 		return pending.commit, pending.err
 	}
@@ -156,6 +157,7 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 		s.buildRequest()
 	}
 	s.request.IsSplittable = !isRepetition && len(s.commits) > 1
+	renewal := s.client.leases.BeginRenewal(s.request)
 	method := ringpb.MethodCommit
 	if s.request.SizeVT() > ringpb.MaxBatchSize {
 		method = ringpb.MethodCommitBulk
@@ -167,8 +169,12 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 	} else {
 		err = s.client.config.Transport.Call(ctx, target.address, method, s.request, &response)
 	}
+	if renewal != nil {
+		s.client.leases.EndRead(renewal, &ringpb.Answer{Header: response.Header, Lease: response.Lease}, nil, nil)
+	}
 	switch errkind.Of(err) {
 	case errkind.None:
+		s.client.commits.requestInterval.Store(response.RequestIntervalNanoseconds)
 		if s.result, s.blockingSessions = response.Result, response.BlockingSessions; response.IsReserved {
 			s.commits[0].reservingAddress = target.address
 		}

@@ -3,6 +3,7 @@ package ringclient
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -24,6 +25,8 @@ const (
 type commitQueue struct {
 	session   [ringpb.SessionSize]byte
 	sendBatch func([]*pendingCommit)
+	// requestInterval is the time.Duration between batches that the leader has last asked for.
+	requestInterval atomic.Int64
 
 	mutex                        sync.Mutex
 	activeCount                  int
@@ -37,10 +40,12 @@ type commitQueue struct {
 
 // getPacingDelayLocked returns how long the next batch must wait.
 func (q *commitQueue) getPacingDelayLocked() time.Duration {
-	if q.activeCount < unpacedBatchCount {
-		return 0
+	// Each batch in flight adds half of the leader's interval, because a leader that is too slow to answer cannot raise that.
+	interval := time.Duration(q.requestInterval.Load()) * time.Duration(2+q.activeCount) / 2
+	if q.activeCount >= unpacedBatchCount {
+		interval = max(interval, time.Duration(q.activeCount)*batchInterval)
 	}
-	return time.Duration(q.activeCount)*batchInterval - time.Since(q.lastSendTime)
+	return interval - time.Since(q.lastSendTime)
 }
 
 func (q *commitQueue) tryActivateLocked() bool {

@@ -149,6 +149,11 @@ func (c *Client) probeMembers() time.Duration {
 		d.isRunning = false
 		return 0
 	}
+	if current := d.getTrustedLeader(); current != nil && current.isMakingProgress() {
+		d.clock += maxProbeInterval
+		d.leaderTime, d.outageStart = d.clock, d.clock
+		return maxProbeInterval
+	}
 	answeringCount, isLeaderAnswering := 0, d.getTrustedLeader() != nil && d.hasLeaderAnswered
 	d.hasLeaderAnswered = false
 	for _, address := range d.addresses {

@@ -14,6 +14,8 @@ import (
 const (
 	// slowCallDelay is how long a call waits for the leader before the client looks for a newer one.
 	slowCallDelay = 200 * time.Millisecond
+	// maxSilence is how long a leader whose calls are all slow may answer none before that.
+	maxSilence = time.Second
 
 	maxRetryDelay = 100 * time.Millisecond
 )
@@ -29,6 +31,22 @@ type leader struct {
 	lifetime    context.Context // ends, and with it every call, when another leader is found or an outage begins
 	endLifetime context.CancelFunc
 	isSuspected atomic.Bool // a call failed, and no probe has confirmed the leader since
+
+	// Of the calls that succeeded: when the last one did, and their smoothed duration.
+	lastAnswerTime atomic.Pointer[time.Time]
+	latency        atomic.Int64
+}
+
+func (l *leader) recordAnswer(startTime time.Time) {
+	now, latency := time.Now(), l.latency.Load()
+	l.lastAnswerTime.Store(&now)
+	l.latency.Store(latency + (int64(now.Sub(startTime))-latency)/8)
+}
+
+// isMakingProgress reports whether a call has succeeded recently, so that the slow ones need no search for another leader.
+func (l *leader) isMakingProgress() bool {
+	lastTime := l.lastAnswerTime.Load()
+	return lastTime != nil && time.Since(*lastTime) < min(max(slowCallDelay, 2*time.Duration(l.latency.Load())), maxSilence)
 }
 
 func (c *Client) newLeader(address string, header *ringpb.Header) *leader {
@@ -106,7 +124,11 @@ func (c *Client) runAttempt(ctx context.Context, target *leader, attempt func(co
 	defer cancel()
 	defer context.AfterFunc(target.lifetime, cancel)()
 	watchdog := time.AfterFunc(slowCallDelay, func() { c.addSlowCalls(1) })
+	startTime := time.Now()
 	err := attempt(ctx, target)
+	if err == nil {
+		target.recordAnswer(startTime)
+	}
 	if !watchdog.Stop() {
 		c.addSlowCalls(-1)
 	}

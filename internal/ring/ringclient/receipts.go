@@ -10,11 +10,11 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
-// NewTicket returns a ticket for a transaction whose blocks are about to be stored. It is zero unless the client is idle,
-// because a busy one gains more by sharing requests.
+// NewTicket returns a ticket for a transaction whose blocks are about to be stored. It is zero unless the client and the leader
+// are idle, because a busy client gains more by sharing requests, and receipts multiply the leader's messages.
 func (c *Client) NewTicket() (ticket receipt.Ticket) {
 	c.commits.mutex.Lock()
-	isIdle := c.commits.activeCount == 0
+	isIdle := c.commits.activeCount == 0 && c.commits.requestInterval.Load() == 0
 	c.commits.mutex.Unlock()
 	if target := c.discovery.getTrustedLeader(); isIdle && target != nil {
 		rand.Read(ticket.ID[:])

@@ -1321,6 +1321,7 @@ type Batch struct {
 	Transactions       []*Transaction         `protobuf:"bytes,6,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	Priority           *Priority              `protobuf:"bytes,7,opt,name=priority,proto3" json:"priority,omitempty"`                              // only the leader reads it; the batch then has one transaction
 	IsSplittable       bool                   `protobuf:"varint,8,opt,name=is_splittable,json=isSplittable,proto3" json:"is_splittable,omitempty"` // no earlier attempt can be applied, so the leader may answer with blocking_sessions
+	Lease              *LeaseRequest          `protobuf:"bytes,9,opt,name=lease,proto3" json:"lease,omitempty"`                                    // only the leader reads it; a renewal, which the commit confirms as a majority's answers confirm a read
 	LeaseToken         uint64                 `protobuf:"fixed64,15,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`     // of the sender, whose leases the batch does not revoke
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1410,6 +1411,13 @@ func (x *Batch) GetIsSplittable() bool {
 		return x.IsSplittable
 	}
 	return false
+}
+
+func (x *Batch) GetLease() *LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
 }
 
 func (x *Batch) GetLeaseToken() uint64 {
@@ -1655,9 +1663,11 @@ type CommitResponse struct {
 	Result     *BatchResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	IsReserved bool                   `protobuf:"varint,3,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"` // see Priority
 	// Instead of a result: the batch had no effect. For each transaction, a lease session that it waits for, or zero.
-	BlockingSessions []uint32 `protobuf:"varint,4,rep,packed,name=blocking_sessions,json=blockingSessions,proto3" json:"blocking_sessions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	BlockingSessions           []uint32    `protobuf:"varint,4,rep,packed,name=blocking_sessions,json=blockingSessions,proto3" json:"blocking_sessions,omitempty"`
+	RequestIntervalNanoseconds int64       `protobuf:"varint,5,opt,name=request_interval_nanoseconds,json=requestIntervalNanoseconds,proto3" json:"request_interval_nanoseconds,omitempty"` // the least time between the client's batches; unless it is zero, the client uses no receipts
+	Lease                      *LeaseGrant `protobuf:"bytes,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1714,6 +1724,20 @@ func (x *CommitResponse) GetIsReserved() bool {
 func (x *CommitResponse) GetBlockingSessions() []uint32 {
 	if x != nil {
 		return x.BlockingSessions
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetRequestIntervalNanoseconds() int64 {
+	if x != nil {
+		return x.RequestIntervalNanoseconds
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetLease() *LeaseGrant {
+	if x != nil {
+		return x.Lease
 	}
 	return nil
 }
@@ -3330,7 +3354,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x01(\fR\aclasses\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04open\x18\x02 \x03(\x04R\x04open\"\x9d\x03\n" +
+	"\x04open\x18\x02 \x03(\x04R\x04open\"\xce\x03\n" +
 	"\x05Batch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -3339,7 +3363,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x10operation_window\x18\x05 \x01(\v2\x13.pumalo.ring.WindowR\x0foperationWindow\x12<\n" +
 	"\ftransactions\x18\x06 \x03(\v2\x18.pumalo.ring.TransactionR\ftransactions\x121\n" +
 	"\bpriority\x18\a \x01(\v2\x15.pumalo.ring.PriorityR\bpriority\x12#\n" +
-	"\ris_splittable\x18\b \x01(\bR\fisSplittable\x12\x1f\n" +
+	"\ris_splittable\x18\b \x01(\bR\fisSplittable\x12/\n" +
+	"\x05lease\x18\t \x01(\v2\x19.pumalo.ring.LeaseRequestR\x05lease\x12\x1f\n" +
 	"\vlease_token\x18\x0f \x01(\x06R\n" +
 	"leaseToken\"\x83\x01\n" +
 	"\bPriority\x12\x16\n" +
@@ -3361,13 +3386,15 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tunix_nano\x18\x03 \x01(\x03R\bunixNano\x120\n" +
-	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\xbd\x01\n" +
+	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\xae\x02\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\x12\x1f\n" +
 	"\vis_reserved\x18\x03 \x01(\bR\n" +
 	"isReserved\x12+\n" +
-	"\x11blocking_sessions\x18\x04 \x03(\rR\x10blockingSessions\"\xe4\x02\n" +
+	"\x11blocking_sessions\x18\x04 \x03(\rR\x10blockingSessions\x12@\n" +
+	"\x1crequest_interval_nanoseconds\x18\x05 \x01(\x03R\x1arequestIntervalNanoseconds\x12-\n" +
+	"\x05lease\x18\x06 \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\xe4\x02\n" +
 	"\x05Query\x12#\n" +
 	"\rminimum_index\x18\x01 \x01(\x04R\fminimumIndex\x12'\n" +
 	"\x0frequires_leader\x18\x02 \x01(\bR\x0erequiresLeader\x12\x1e\n" +
@@ -3591,27 +3618,29 @@ var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	16, // 10: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
 	14, // 11: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
 	18, // 12: pumalo.ring.Batch.priority:type_name -> pumalo.ring.Priority
-	13, // 13: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
-	19, // 14: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
-	1,  // 15: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
-	20, // 16: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	25, // 17: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
-	1,  // 18: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	23, // 19: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	28, // 20: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
-	26, // 21: pumalo.ring.LeaseRequest.parts:type_name -> pumalo.ring.PartRequest
-	29, // 22: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
-	27, // 23: pumalo.ring.LeaseGrant.parts:type_name -> pumalo.ring.PartGrant
-	1,  // 24: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 25: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	31, // 26: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
-	3,  // 27: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	35, // 28: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 13: pumalo.ring.Batch.lease:type_name -> pumalo.ring.LeaseRequest
+	13, // 14: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
+	19, // 15: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
+	1,  // 16: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
+	20, // 17: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
+	28, // 18: pumalo.ring.CommitResponse.lease:type_name -> pumalo.ring.LeaseGrant
+	25, // 19: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 20: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	23, // 21: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	28, // 22: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	26, // 23: pumalo.ring.LeaseRequest.parts:type_name -> pumalo.ring.PartRequest
+	29, // 24: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	27, // 25: pumalo.ring.LeaseGrant.parts:type_name -> pumalo.ring.PartGrant
+	1,  // 26: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 27: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	31, // 28: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
+	3,  // 29: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	35, // 30: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }

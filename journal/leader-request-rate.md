@@ -1,0 +1,37 @@
+# The leader's rate of requests
+
+## Problem
+
+On 245 machines, loads and 14,850 saves a second together collapsed: a save took 23 s. The leader's cores were not the limit. Its network path, a
+tunnel with one thread, was 70% busy at about 20,000 requests a second, and Raft shares it, so followers were dropped from the in-sync set. Each peer
+had sent 2,380 commit requests, 5,500 probes to all members, and 1,000 reads. The saves alone took 100 ms at the median.
+
+**A wrong guess:** that pacing batches by the number in flight would keep their rate low ([read-leases.md](read-leases.md)). That was checked only with 16
+clients, which have thousands of transactions a second each and so share requests anyway. A peer with 60 saves a second sent one request for each.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A client waits for half of its smoothed latency between batches | To get 10,000 requests a second from 495 peers the latency must be 100 ms, so the leader stays saturated, with reads and Raft in its queue |
+| The same, with several times the latency above its minimum | One slow sync, or a wait for a lease holder, would then slow a lone sequential writer severalfold on an idle ring |
+| The leader divides a budget by the number of writers | 495 occasional writers would slow the one that unpacks a tree |
+| The leader measures its request rate, and scales an interval every 200 ms until that meets a budget | Chosen. It is zero on a quiet ring |
+
+Only the last was built. The budget is a constant, 14,000 requests a second, of which commits get at least 5,000. A leader on a real network card has taken
+41,000-89,000 reads a second, and there the constant costs latency at the peak that an adaptive budget would not. Each batch in flight adds half of the interval, which
+backs off when the leader is too slow to say so. A directory's batch of several operations is exempt.
+
+Three more sources of messages were removed:
+
+| Source | At 495 peers with 60 saves a second each, by calculation | Change |
+|---|---|---|
+| Receipts | Up to 4 more messages for each save of a peer with no other commit in flight | None from 2,000 commit requests a second |
+| Lease renewals | 5,000 reads a second, and 10,000 probes of followers | A commit renews the leases if they are in use. Its entry proves the term, as the probes do for a read |
+| Probes for another leader, during each call that takes 200 ms | 7 a second to each member from each waiting peer | None while some call has succeeded within 200 ms, or twice the smoothed latency up to 1 s |
+
+## Result
+
+On the fake clock, with a round trip of 0.4 ms and no cost for a message, 100 clients that offer 30,000 commits a second send 14,000 requests a second, and a
+commit takes 3.7 ms at the median and 8.7 at p99. The wait grows with the number of clients: for 495 it is about 20 ms at the median, by calculation. So a
+median of 25 ms for the whole save is out of reach at this budget. A writer that commits every 50 ms sent no renewal. None of this has been measured on separate machines here.
