@@ -136,3 +136,20 @@ func TestMutualSourcesRecoverWhenHoldersReturn(t *testing.T) {
 		readers.Wait()
 	})
 }
+
+func TestSourceServesFromItsDiskCache(t *testing.T) {
+	const peerCount, blockCount = 6, 64
+	runCluster(t, options{PeerCount: peerCount, Configure: func(index int, config *peerConfig) {
+		if index == peerCount {
+			config.Cache.MemoryBytes = 1
+		}
+	}}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], blockCount, 4<<10)
+		source, reader := addSourceAndReader(t, c, hashes)
+		require.NoError(t, source.Cache.Flush(t.Context()))
+		_, isInMemory := source.Cache.GetFromMemory(hashes[0])
+		require.False(t, isInMemory)
+		requireReadable(t, reader, hashes)
+		require.EqualValues(t, blockCount, sumMetric(t, "neighbor_hits_total", reader))
+	})
+}

@@ -17,8 +17,10 @@ import (
 const (
 	// maxLatencySampleBytes is the size of the largest response whose latency is mostly the holder's.
 	maxLatencySampleBytes = 64 << 10
-	// dialFactor is the latency of a request that opens a connection, over that of a later one.
-	dialFactor = 4
+	// A holder that has never answered counts as unknownFactor times the typical latency. A dial costs twice that, but only once.
+	unknownFactor = 2
+	// backlogLength is the number of requests that a backlogged connection counts as.
+	backlogLength = 4
 	// maxHolderCost is above every result of getHolderCost.
 	maxHolderCost = 1 << 24
 )
@@ -58,10 +60,10 @@ func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash, openBatch *fetc
 	if holder.Zone != c.Peers.Self.Zone {
 		return int(binary.LittleEndian.Uint32(holder.ID[len(holder.ID)-4:])^binary.LittleEndian.Uint32(hash[len(hash)-4:])) % maxHolderCost
 	}
-	latency := time.Duration(cmp.Or(holder.ReadLatency.Load(), dialFactor*c.typicalLatency.Load(), int64(initialFetchHedgeDelay)))
+	latency := time.Duration(cmp.Or(holder.ReadLatency.Load(), unknownFactor*c.typicalLatency.Load(), int64(initialFetchHedgeDelay)))
 	queueLength := 1 + int(holder.PendingReadCount.Load())
 	if c.Peers.IsBacklogged(holder) {
-		queueLength += dialFactor
+		queueLength += backlogLength
 	}
 	if openBatch != nil {
 		queueLength += len(openBatch.fetches) / 2

@@ -13,8 +13,8 @@ import (
 const (
 	// These are the least times between two messages to one neighbor. One that goes with a request costs nothing.
 	urgentMessageInterval = 250 * time.Microsecond
-	crowdMessageInterval  = 8 * time.Millisecond // of urgent ones in a crowd
-	messageInterval       = 50 * time.Millisecond
+	crowdMessageInterval  = 12 * time.Millisecond // of urgent ones in a crowd
+	messageInterval       = 100 * time.Millisecond
 
 	// MaxMessageCount limits the wants of one message, and its offers.
 	MaxMessageCount = 4096

@@ -67,7 +67,7 @@ func (r *resource) reserve(startTime, duration time.Duration) time.Duration {
 type machine struct {
 	clock                       *eventQueue
 	processor, uplink, downlink resource
-	processorSpeed, linkSpeed   float64
+	stolenShare, linkSpeed      float64
 	zone                        int
 	zoneUplink                  *resource
 	connectTimes                map[*machine]time.Duration
@@ -76,7 +76,7 @@ type machine struct {
 }
 
 func (m *machine) compute(cost time.Duration) (endTime time.Duration) {
-	return m.processor.reserve(m.clock.now, time.Duration(float64(cost)/coreCount/m.processorSpeed))
+	return m.processor.reserve(m.clock.now, cost/coreCount)
 }
 
 func (m *machine) getLinkDuration(size int) time.Duration {

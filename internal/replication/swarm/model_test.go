@@ -1,6 +1,7 @@
 package swarm_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -21,8 +22,9 @@ import (
 // than test/crowd, which runs all of replication. journal/crowd-model.md describes both.
 
 const (
-	farmShotCount = 8
-	farmInterval  = 15 * time.Second
+	farmShotCount     = 8
+	farmInterval      = 15 * time.Second
+	meanPauseDuration = 15 * time.Millisecond
 )
 
 var (
@@ -34,10 +36,10 @@ var (
 )
 
 type modelSettings struct {
-	seed                                       uint64
-	peerCount, readerCount, zoneCount, shotMiB int
-	farmRoundCount                             int
-	slowProcessorShare, slowLinkShare          float64
+	seed                                           uint64
+	peerCount, readerCount, zoneCount, shotMiB     int
+	farmRoundCount                                 int
+	stolenShare, slowProcessorShare, slowLinkShare float64
 }
 
 func init() {
@@ -48,7 +50,8 @@ func init() {
 	flag.IntVar(&s.zoneCount, "zones", 1, "number of zones, each of which sends the others at most 2 Gbit/s")
 	flag.IntVar(&s.shotMiB, "shot-mib", 1024, "size of a shot's textures and caches")
 	flag.IntVar(&s.farmRoundCount, "farm-rounds", 0, "sparse tasks that each reader starts, 15 s apart; 0 runs a crowd")
-	flag.Float64Var(&s.slowProcessorShare, "slow-processors", 0, "share of the peers with half the processor speed")
+	flag.Float64Var(&s.stolenShare, "stolen", 0.1, "share of the processor time that the hosts steal")
+	flag.Float64Var(&s.slowProcessorShare, "slow-processors", 0, "share of the peers whose hosts steal 60% of the processor time")
 	flag.Float64Var(&s.slowLinkShare, "slow-links", 0, "share of the peers with a tenth of the link rate; the report omits them")
 }
 
@@ -93,10 +96,22 @@ func runModel(t *testing.T, s modelSettings) *model {
 			})
 		}
 	}
+	for _, p := range m.peers {
+		m.stealTime(p)
+	}
 	m.sampleQueues()
 	m.runWhile(func() bool { return runningCount > 0 && m.now < 10*time.Minute })
 	require.Zero(t, runningCount, "unfinished tasks")
 	return m
+}
+
+// stealTime stops the processor of p at random times, as a busy host does.
+func (m *model) stealTime(p *modelPeer) {
+	if p.stolenShare > 0 {
+		pause := time.Duration(m.random.ExpFloat64() * float64(meanPauseDuration))
+		p.processor.reserve(m.now, pause)
+		m.runAt(m.now+pause+time.Duration(m.random.ExpFloat64()*float64(meanPauseDuration)*(1/p.stolenShare-1)), func() { m.stealTime(p) })
+	}
 }
 
 func (m *model) sampleQueues() {
@@ -110,12 +125,12 @@ func (m *model) sampleQueues() {
 
 func (m *model) addPeer(zone int, zoneUplink *resource) {
 	p := &modelPeer{
-		machine: machine{clock: &m.eventQueue, processorSpeed: 1, linkSpeed: 1, zone: zone, zoneUplink: zoneUplink, connectTimes: map[*machine]time.Duration{}},
+		machine: machine{clock: &m.eventQueue, stolenShare: m.stolenShare, linkSpeed: 1, zone: zone, zoneUplink: zoneUplink, connectTimes: map[*machine]time.Duration{}},
 		model:   m, peer: &peers.Peer{}, scheduler: swarm.NewScheduler[*modelLoad](m.random), popularity: swarm.NewPopularity(fmt.Sprint(zone), m.random), wakeTime: swarm.Never,
 		isCached: map[swarm.Key]bool{}, loads: map[swarm.Key]*modelLoad{}, pendingCounts: map[*modelPeer]int{}, latencies: map[*modelPeer]time.Duration{},
 	}
 	if draw := m.random.Float64(); draw < m.slowProcessorShare {
-		p.processorSpeed = 0.5
+		p.stolenShare = 0.6
 	} else if draw < m.slowProcessorShare+m.slowLinkShare {
 		p.linkSpeed = 0.1
 	}
@@ -157,6 +172,8 @@ func (m *model) String() string {
 	} {
 		fmt.Fprintf(&line, column.format, m.getPercentile(50, column.measure), m.getPercentile(99, column.measure))
 	}
+	slowest := slices.MaxFunc(m.tasks, func(a, b *task) int { return cmp.Compare(slices.Max(a.endTimes[:]), slices.Max(b.endTimes[:])) })
+	fmt.Fprintf(&line, "; the slowest sent %.2f", float64(slowest.peer.sentBytes)/float64(slowest.readBytes))
 	slices.Sort(m.queueDelays)
 	fmt.Fprintf(&line, "; uplink queue p90 %s, p99 %s", m.queueDelays[len(m.queueDelays)*9/10].Round(time.Millisecond), m.queueDelays[len(m.queueDelays)*99/100].Round(time.Millisecond))
 	if m.zoneCount > 1 {

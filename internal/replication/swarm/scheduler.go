@@ -30,6 +30,9 @@ const (
 	// A transfer takes no further block once it has maxTransferBytes or maxTransferCount.
 	maxTransferBytes = 192 << 10
 	maxTransferCount = 128
+	// Blocks that commonPercent of the sources have offered form runs of up to maxRunBytes. That saves a reader that is
+	// behind the others most of its requests. Runs of rare blocks would delay their next readers.
+	maxRunBytes, commonPercent = 1 << 20, 70
 	// minSwarmBatchCount blocks are worth a message to every source. Fewer go to their holders, except in a crowd.
 	minSwarmBatchCount = 8
 )
@@ -251,13 +254,14 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 		s.tickTime = now.Truncate(messageInterval) + messageInterval
 		s.laterWants.compact(false)
 	}
-	for _, w := range s.laterWants.wants {
+	for index, w := range s.laterWants.wants {
 		if !isTick && (!s.window.hasRoom(now) || p.spread > 0 && p.sources != 0 && p.available == 0) {
 			break
 		} else if w.isRemoved || w.urgency > Later {
 			continue
 		}
 		p.planTransfer(w)
+		p.extendRun(w, s.laterWants.wants[index+1:])
 		if isTick {
 			p.queueWant(w)
 		}
@@ -274,94 +278,6 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 	p.Messages, flushTime = s.neighbors.takeMessages(now, p.getUrgentInterval())
 	p.WakeTime = min(p.WakeTime, flushTime, s.getNextLateTime())
 	return p.Plan
-}
-
-// planner makes one Plan.
-type planner[Item any] struct {
-	*Scheduler[Item]
-	Plan[Item]
-	// awaitsBatchRoom holds small blocks back until enough fit into the budget to share requests to their holders.
-	awaitsBatchRoom                        bool
-	seedRoom                               int
-	now, spread                            time.Duration
-	sources, available, responsive, likely neighborSet
-}
-
-// planTransfer has w requested, if that is due.
-func (p *planner[Item]) planTransfer(w *want[Item]) {
-	if w.transfer != nil {
-		return
-	}
-	hasBudget := w.urgency == Awaited || p.window.hasRoom(p.now)
-	candidates := w.offeredBy & p.available
-	if candidates == 0 && w.urgency > Later {
-		candidates = w.offeredBy & p.responsive
-	}
-	switch {
-	case hasBudget && candidates != 0:
-		source := p.neighbors.chooseSource(candidates, w.size)
-		if p.addToTransfer(p.now, &p.Plan, w, source, false); source.pendingBytes >= source.budget {
-			p.available &^= source.bit
-		}
-	case hasBudget && p.shouldGuess(w):
-		if source := p.neighbors.chooseSource(p.likely, w.size); source.pendingBytes < source.budget {
-			w.wasGuessed = true
-			p.addToTransfer(p.now, &p.Plan, w, source, false)
-		}
-	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0:
-	case w.urgency == Later && w.size < maxTransferBytes && p.spread == 0 && p.awaitsBatchRoom:
-	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
-	case hasBudget || p.spread > 0 && w.offeredBy == 0 && !p.isSeeding():
-		probeDelay := p.window.getProbeDelay() + p.getUrgentInterval()
-		if p.spread > 0 && w.urgency > Later && !w.isFollower {
-			w.isFollower = p.interests.getNeighbors(w.request) != 0
-		}
-		if holderTime := w.getHolderTime(w.urgency, p.spread, p.expectsOffer(w), probeDelay); p.now >= holderTime {
-			p.seedRoom--
-			p.addToTransfer(p.now, &p.Plan, w, nil, w.urgency > Later && w.hasReachedDeclineLimit(w.size))
-		} else if w.urgency > Later {
-			p.WakeTime = min(p.WakeTime, holderTime)
-		}
-	}
-}
-
-// shouldGuess reports whether w is requested from a source that has not offered it. That takes one round trip for a whole
-// batch of small blocks, whose holders would each need a request, and often a connection.
-func (p *planner[Item]) shouldGuess(w *want[Item]) bool {
-	return p.likely != 0 && p.spread == 0 && w.size < maxTransferBytes && w.urgency != Awaited && !w.wasGuessed && w.declineCount == 0 && w.holderTransfer == nil
-}
-
-// expectsOffer reports whether w waits for the sources before it goes to its holders. Outside a crowd nothing does.
-func (p *planner[Item]) expectsOffer(w *want[Item]) bool {
-	return p.sources != 0 && (p.spread > 0 || w.declineCount > 0)
-}
-
-func (s *Scheduler[Item]) isSeeding() bool {
-	return slices.ContainsFunc(s.transfers, func(t *Transfer[Item]) bool { return t.neighbor == nil })
-}
-
-// addToTransfer has w requested from source, or from its holders if that is nil.
-func (s *Scheduler[Item]) addToTransfer(now time.Duration, plan *Plan[Item], w *want[Item], source *neighbor, mustServe bool) {
-	index := slices.IndexFunc(plan.Transfers, func(t *Transfer[Item]) bool {
-		// The holders' requests are split by holder later, so small blocks stay in one transfer.
-		hasRoom := t.size < maxTransferBytes && len(t.wants) < maxTransferCount || source == nil && max(w.size, t.wants[0].size) < maxTransferBytes
-		return t.neighbor == source && t.MustServe == mustServe && (source != nil || t.IsAwaited == (w.urgency == Awaited)) && hasRoom
-	})
-	if index < 0 {
-		added := &Transfer[Item]{MustServe: mustServe, IsAwaited: w.urgency == Awaited, neighbor: source, startTime: now}
-		added.IsBackground = w.urgency == Later || w.size >= maxTransferBytes && len(s.transfers) > 2
-		index, plan.Transfers, s.transfers = len(plan.Transfers), append(plan.Transfers, added), append(s.transfers, added)
-	}
-	t := plan.Transfers[index]
-	t.Items, t.wants, t.size, w.transfer = append(t.Items, w.item), append(t.wants, w), t.size+w.size, t
-	s.window.pendingBytes += w.size
-	if source == nil {
-		w.holderTransfer = t
-	} else {
-		t.isGuess = t.isGuess || w.offeredBy&source.bit == 0
-		t.Source, w.offeredBy = source.peer, w.offeredBy&^source.bit
-		source.pendingBytes += w.size
-	}
 }
 
 // EndTransfer records the end of t. Its wants that have not been removed are queued again.
