@@ -77,6 +77,8 @@ fragments that were due anyway, but unthrottled.
 
 ## `pumalo prefetch`
 
+That command and this priority exist only in 26137bb.
+
 `Warm` awaited 512 blocks at once, and awaited blocks have no budget. Its wants are now later than any readahead. They also carry their sizes, because the scheduler counts a block
 of unknown size as 8 KiB. `internal/replication/warm_test.go` prefetches 128 MiB on one peer, and 32 MiB on each of 16.
 

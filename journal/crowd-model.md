@@ -105,3 +105,20 @@ Wrong guesses:
 - **That a reader can skip its probe if the last holder named no reader.** An earlier reader has asked only one of three holders, so most batches then passed over a source that had them.
   8b12a8f reverted that, together with skipping the probe for under eight blocks, which was not measured by itself.
 - **That urgent blocks should avoid a busy source outside a crowd.** By itself, that had the first reader send over two shots in five of ten runs.
+
+## The event model
+
+The model above charges nothing for processor time, which decided on real machines, and a run of 500 peers takes minutes. So a second one runs only the real `Scheduler` and `Popularity`
+of each peer, on a queue of events. It is deterministic. A crowd of 128 peers and 256 MiB takes 20 s, and one of 495 and 128 MiB 80 s, on a busy machine.
+
+    go test ./internal/replication/swarm -run EventModel -v -peers 245 -shot-mib 384 -slow-processors 0.03
+
+| Part | In the model |
+|---|---|
+| Machine | One FIFO queue for its two cores, and one for its uplink of 500 Mbit/s. The round trip is 3 ms. Its host steals a tenth of the time, in pauses of 15 ms on average |
+| Costs at each end | 0.2 ms for a message, 12 s for a GiB, and 3 ms for a handshake. They include the tunnel, and are estimates from the shares of the cores in real crowds |
+| Task | Directories, layers, textures and caches in turn, on four threads. Roots precede their data, and predictions stay within the allowance of `internal/readahead`. `-farm-rounds` reads tiles |
+| Left out | The ring, the mount, hedges at holders, disks, lost packets, other traffic, and wrong predictions |
+
+A real crowd of 245 at d513ad4 took 1.34 times the link's time at the median and 1.95 at p99, and its layers 1.4 s. The model with 96 peers and 512 MiB has 1.20, 1.75 and 1.1 s.
+Its farm is twice as fast as the real one, whose tasks also waited for the ring and for the archive's traffic. The stolen time was added after that run, so this is no blind test.

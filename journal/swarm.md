@@ -131,3 +131,95 @@ process from losing them for good, but recovers little here. A bound that follow
 | Urgent messages every 0.25 ms outside a crowd, instead of 2 | A replaced directory's load on the fake clock, 58 to 53 ms | Yes |
 | No wait for offers of large blocks, or of small batches | No gain in the tail on the fake clock | No |
 | One answer without a reader ends the waits | Batches miss their source, which only a third of the holders know | No |
+
+## The second port
+
+The swarm was left out of 62e90e5, and came back in 637dea1 without deltas and compression. The sections above describe 26137bb. Since then:
+
+- One goroutine owns the scheduler. It applies all queued events and plans once. An event for which nobody waits wakes it only after 20 ms.
+- Predictions no longer pause for the disk cache, which now writes as fast as its disk.
+- `replication.Swarm` is method 311. Holders serve modes 0, 3 and 4 of earlier releases without declining, and never name those readers.
+
+Unless stated, figures are from [the event model](crowd-model.md#the-event-model): seconds as median/p99, one seed each. Differences under 2% of a median, or 5% of a p99,
+are noise. The model's costs were raised twice on the way, so compare only within a row.
+
+### Small loads wait for nothing
+
+In 26137bb a batch waited for its sources' offers: two round trips for a hit, and a timeout for a miss. That failed the released bound of
+`TestProfileFollowsAReplacedDirectory`, with a median of 54 ms against 50. Without the wait it took 40.
+
+Now nothing waits for an offer outside a crowd. A batch of small blocks goes to a recently named source at once, as a guess. A hit costs one round trip for the batch, and so does a miss,
+after which that source gets no further guess. Large blocks use the offers that arrive while they wait for the budget anyway.
+
+A lone read of 768 MiB on 12 local peers, at a load average of 120, alternately: 728 and 777 MB/s for 62e90e5, and 707 and 634 for 2ecbdff, with 4.1 and 3.7 against 4.1 and 4.1 CPU-seconds at
+the reader. That machine was too busy to show a difference of 10%, and the later doubling of the first window was not measured.
+
+### The start of a crowd
+
+Readers learned of a crowd only from declines, and a holder sends an awaited small block 32 times before it declines. By then each reader had dialed most holders.
+A holder now reports each block's recent requests, and four of them start the spread. A due block waits if any neighbor wants it too, whichever wanted it first.
+
+| 128 peers, 256 MiB | Layers | Load | Messages | Dials |
+|---|---|---|---|---|
+| 637dea1 | 1.04/1.12 | 5.60/5.69 | 6,085 | 81 |
+| Recent requests, followers, and offers on requests, not measured apart | 0.91/0.99 | 5.47/5.53 | 6,169 | 63 |
+| With those, urgent messages every 10 instead of 2 ms | 0.80/0.87 | 5.35/5.41 | 4,921 | 63 |
+
+The longer interval has a price: if no root is predicted, the layers take 5.4 instead of 3.8 s.
+
+### Tiles
+
+| A farm of 160 peers, each change by itself | Without | With | Kept |
+|---|---|---|---|
+| The holder with the least latency, which also has a connection | 4.46/5.82, 159 dials | 4.16/5.51, 124 dials | Yes |
+| Tiles bypass the scheduler in a crowd, and nothing waits outside one | 4.52/5.78 | 4.46/5.82 (a) | Yes |
+| Predictions yield to delayed tiles, with limited downlinks and caches that are prefetched early | 6.30/9.16 | 6.12/8.53 | Yes |
+| The window aims at 10 instead of 25 ms of queueing | 3.63/5.75 | 3.50/4.88 | Yes |
+| Outside a crowd, one block at a time from each source | 4.15/5.16 | 4.16/5.51 | No |
+| Outside a crowd, large blocks only from holders | 3.62/5.66 | 3.67/5.53 | No |
+| A holder forgets a sent block after 0.2 instead of 1 s | 4.16/5.51 | 4.09/5.50 | No |
+| After eight tiles that needed a dial, connect to a holder of every bucket (150 first tasks among 495 peers) | 3.59/6.00, 291 dials | 3.21/5.98, 380 dials | No: it helps only the first task after a start, and not its tail |
+
+(a) Also with the limit of one block for each source. These farms seldom formed a crowd.
+
+On 245 real machines, d513ad4 had the first three. A tile request took 10 ms on average there, with a round trip of 2.7. The model has about 8: processor time at both ends, stolen time,
+and the holder's uplink. **A tile is one request, but it still waits in the queues of busy links**, its holder's and its reader's. Only pacing at the sender would prevent that, which needs the link's rate.
+
+### Queues at the sources
+
+A source was asked for a quarter of the reader's budget, so the few that had a new block took all requests for it. Each source now has its own budget, which shrinks to 512 KiB while its answers wait for 15 ms.
+
+| 64 peers, 512 MiB | Load | Uplink queue in ms, p90/p99 |
+|---|---|---|
+| A quarter of the budget | 9.53/9.64 | 66/104 |
+| Its own budget, at least 512 KiB | 9.21/9.33 | 52/76 |
+| At least 256 KiB | 9.04/9.33; with limited downlinks 10.05/11.17 against 9.94/10.19 | 36/53 |
+
+### Slow machines
+
+The guess was that slow machines pass on too much. They do not: a reader that is behind has nothing to offer, and holders that answer late are avoided. In the model the slowest of 245 sends 0.05-0.18 shots.
+On real machines the three slowest of a farm used 3-5% of their uplinks, against 20% for the others. So the others make up for them: the median reader of a real crowd sent 1.16 times the mean,
+which takes 19.7 s of its link. That crowd took 23.0 s, and plain TCP 18.8.
+
+What is left of the slowest machine's time is its own bytes and messages. With 3% of the peers losing 60% of their processor time:
+
+| Change, by itself | 96 peers, 512 MiB | 245 peers, 384 MiB | Messages on 245 | Kept |
+|---|---|---|---|---|
+| None | 10.66/15.54 | 8.63/10.30 | 6,917 | |
+| Messages every 100 ms, and urgent ones every 16, instead of 50 and 8 | 10.74/14.01 | 8.58/9.83 | 5,854 | With 12 for urgent ones |
+| Runs of up to 1 MiB of any offered blocks | 12.27/14.78 | | | No: rare blocks spread later |
+| Runs only of blocks that half of the sources have | 10.97/15.22 | | | |
+| The longer intervals, and runs of blocks that 70% have | | 8.63/9.90 | 5,388 | Yes, for the messages |
+| Wants go to unproductive sources every 200 ms | 10.74/15.56 | | | No |
+| A transfer is late at 2 instead of 4 times the mean latency | 10.96/15.07 | | | No |
+| 8 or 20 instead of 12 sources | 11.19/15.43, 10.89/15.17 | | | No |
+| 64 instead of 24 MiB of early predictions | 10.56/15.36 | | | No |
+| 8 instead of 4 MiB in flight | 10.31/16.88 | | | No |
+
+In a real crowd, fetching and serving were about half of the peer's processor time, of which planning was a tenth. Replies to the kernel were a third.
+
+### Zones
+
+Each holder sent a block to another zone twice a second. Now all readers of a zone ask the same holder of a block that has none in their zone, and that holder declines each new reader once.
+With 32 peers in two zones, 0.12 instead of 0.53 shots enter a zone, where an eighth of the blocks must. The load takes 9.09/9.15 against 9.13/9.22.
+A reader whose named sources are gone waits 0.3 s for each window of such blocks. This has not run on real machines.
