@@ -46,7 +46,7 @@ The same script, unless stated.
 | Finding | Change | Effect |
 |---|---|---|
 | Links ran at 41 of 59.6 MiB/s. Readers shrank their budgets for queues that were at the sources | Keep 4 MiB in flight unless the mean latency has risen by 100 ms | 50 MiB/s |
-| Readers received 1.15 times the shot: the prediction of a subtree ran on into other shots | [Stay within the directories that were read](readahead.md) | 1.03 |
+| Readers received 1.15 times the shot: the prediction of a subtree ran on into other shots | Stay within the directories that were read | 1.03 |
 | Readers dialed holders for blocks that were then declined | Bound a reader's blocks at holders, halved by each decline | Not isolated |
 | | 7 MiB in flight | Median 21.7 s, against 21.7 to 24.1 |
 | | 2.5 times the random delay in the order of blocks | None |
@@ -110,7 +110,7 @@ Each version's first run, on new memory, is left out: they then read 317 and 453
 a window of 64 MiB does not cover. Nothing now waits once 32 answers of holders have named no reader. At first an offer also reset that count, and the read
 stayed at 705-780, because sources offer the blocks that they store. The remaining gap is not traced.
 
-**The small shot pays for the [bounds on wasted bytes](readahead.md), and not for the swarm.** Five builds up to bc5af44 were level with 1b1435e.
+**The small shot pays for the bounds on wasted bytes, and not for the swarm.** Five builds up to bc5af44 were level with 1b1435e.
 On the later code, three runs each:
 
 | | p99 of all loads | Median of a just-published shot |

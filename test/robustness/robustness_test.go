@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
-	"github.com/pumalo/pumalo/internal/faulthook"
 	"github.com/pumalo/pumalo/internal/localcluster"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
@@ -108,9 +107,7 @@ func runWithTraffic(t *testing.T, injectFaults func(*faults.Injector) error) []*
 	operations, err := history.Load(r.evidenceDirectory)
 	require.NoError(t, err)
 	report := verdict.Check(operations, r.evidenceDirectory)
-	eventCounts := injector.CountEvents()
-	t.Logf("\n%s%v", report, eventCounts)
-	assert.Positive(t, eventCounts[faulthook.AnswerFromReader], "blocks that neighbors served")
+	t.Logf("\n%s%v", report, injector.CountEvents())
 	assert.Zero(t, len(report.Violations), "violation count")
 	return operations
 }

@@ -15,8 +15,8 @@ import (
 // behind this peer's own large requests.
 
 const (
-	// maxLatencySampleBytes is the size of the largest response whose latency is mostly the holder's.
-	maxLatencySampleBytes = 64 << 10
+	// maxSmallResponseBytes is the size of the largest response whose latency is mostly the holder's.
+	maxSmallResponseBytes = 64 << 10
 	// A holder that has never answered counts as unknownFactor times the typical latency. A dial costs twice that, but only once.
 	unknownFactor = 2
 	// backlogLength is the number of requests that a backlogged connection counts as.
@@ -42,7 +42,7 @@ func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *re
 	case mean == 0:
 		c.typicalLatency.CompareAndSwap(0, int64(latency))
 		holder.ReadLatency.Store(int64(max(min(latency, cmp.Or(typical, latency)), 1))) // It may have included a dial.
-	case size <= maxLatencySampleBytes:
+	case size <= maxSmallResponseBytes:
 		holder.ReadLatency.Store(int64(mean + (latency-mean)/4))
 		c.typicalLatency.Store(int64(typical + (latency-typical)/16))
 	}
@@ -60,13 +60,13 @@ func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash, openBatch *fetc
 	if holder.Zone != c.Peers.Self.Zone {
 		return int(binary.LittleEndian.Uint32(holder.ID[len(holder.ID)-4:])^binary.LittleEndian.Uint32(hash[len(hash)-4:])) % maxHolderCost
 	}
-	latency := time.Duration(cmp.Or(holder.ReadLatency.Load(), unknownFactor*c.typicalLatency.Load(), int64(initialFetchHedgeDelay)))
-	queueLength := 1 + int(holder.PendingReadCount.Load())
+	typical := time.Duration(cmp.Or(c.typicalLatency.Load(), int64(time.Millisecond)))
+	latency, queueLength := cmp.Or(time.Duration(holder.ReadLatency.Load()), unknownFactor*typical), int(holder.PendingReadCount.Load())
 	if c.Peers.IsBacklogged(holder) {
 		queueLength += backlogLength
 	}
 	if openBatch != nil {
 		queueLength += len(openBatch.fetches) / 2
 	}
-	return min(int(latency.Microseconds()+1)*queueLength, maxHolderCost-1)
+	return min(int((latency + time.Duration(queueLength)*typical).Microseconds()), maxHolderCost-1)
 }

@@ -78,7 +78,7 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 		}
 		size += len(result.Data) + len(result.Proof)
 	}
-	if !s.queue.waitForRate(ctx, size) {
+	if !s.queue.waitForRate(ctx, size, mode == replicationpb.ModeAwaited) {
 		return nil, errkind.NewContextError(ctx, "wait for the serving rate limit")
 	}
 	if mode != replicationpb.ModeRepair && mode != replicationpb.ModeThrottledRepair {

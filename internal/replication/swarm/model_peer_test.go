@@ -159,7 +159,7 @@ func (p *modelPeer) chooseHolder(b *block) *modelPeer {
 		if holder.zone != p.zone {
 			return time.Hour + time.Duration(slices.Index(b.holders, holder))
 		}
-		return time.Duration(1+p.pendingCounts[holder]) * cmp.Or(p.latencies[holder], 6*roundTrip)
+		return cmp.Or(p.latencies[holder], 6*roundTrip) + time.Duration(p.pendingCounts[holder])*3*roundTrip
 	}
 	first := p.model.random.IntN(len(b.holders))
 	return slices.MinFunc(slices.Concat(b.holders[first:], b.holders[:first]), func(a, b *modelPeer) int { return cmp.Compare(getCost(a), getCost(b)) })
