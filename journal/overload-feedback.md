@@ -26,7 +26,7 @@ Only the chosen one was built. Handlers run concurrently, so calls of the same m
 
 | Remedy | Needs | Free when |
 |---|---|---|
-| A substitute for a copy | No progress for the hedge delay, and the budget | The holder is down, or another block has just found it late |
+| A substitute for a copy | No progress for the hedge delay, and a tenth of the usual budget | The holder is down, or another block has just found it late. Or another copy is synced, and it is silent for 1 s or stalled for 3 |
 | A hedge of a read | Lateness, and the budget | No progress, and the holder is down, has just lost to a hedge, or is silent for 1 s. Or no progress for 3 s |
 | The archive | No progress for 1 s, a second holder tried, and the budget | The holders are down or lack the block, or no progress for 3 s |
 | A search or survey | No progress for 1 s, or denials; and a budget of 320 calls a second in the cluster | Never |
@@ -66,6 +66,37 @@ Real processes: 32 peers on one shared machine, and `tc` limits one writer to 50
 
 That set-up did not reproduce the 5.6 copies of the 245 machines, where the writer's link had other traffic.
 
+On 8 peers without a limit, 768 MiB took 1.91, 1.85 and 1.81 s before, and 1.90, 1.97 and 1.34 after, alternating, at a load average of about 100 on 32 cores.
+With one of them paused, two saves of 96 MiB took 0.80 and 0.84 s before, 0.76 and 0.63 after, and 0.66 and 0.57 with half of the peers upgraded (one run each).
+
+## Substitutions on 245 machines
+
+With all of the above for uploads, the peak on 245 machines still made 161 hedges and 186 substitutions on each peer. A budget in requests was the wrong unit. A substitute publishes
+the bucket, archives the block at once, and hands it over, and the writer located the buckets of all those members again. That was about 70% of all messages.
+7% of the machines lose half of their CPU time, so their latency is far above the median from which the hedge delay derives.
+
+| Option | Verdict |
+|---|---|
+| Delay a substitute's urgent round by 1 s | The loss rate at substitutes in test/durability is proportional to that time, now 0.1 s. Not built |
+| Mark hedges, and give their urgent rounds a budget of one in 10 s | Not built. The next option reaches about that rate at the source, saves the publications too, and leaves durability alone |
+| Learn the delay from hedges whose copy was synced after all | Chosen, with a tenth of the budget, and no new lookup for a member that is only late |
+
+Once three different peers have answered after their hedges, the delay becomes three times the least of those latencies, up to 1 s. It halves in 30 s. One slow peer does not
+raise it, and a failed one never answers. `TestSlowMachinesCauseFewSubstitutions` has 3,000 saves in a minute on 60 peers, of which six answer after an exponential delay with a mean of 80 ms. Three runs each:
+
+| | Hedges | Substitutions | Buckets located | Save p50/p99, ms |
+|---|---|---|---|---|
+| Before | 269-322 | 725-826 | 542-741 | 4/41-43 |
+| Without the learned delay | 65-71 | 87-91 | 12-29 | 5/275-280 |
+| Without the smaller budget | 15-17 | 17-22 | 14-31 | 5/285-317 |
+| With a lookup for each late member | 16-22 | 25-28 | 81-87 | 5/260-352 |
+| All three changes | 17-23 | 20-37 | 15-25 | 5/326-338 |
+
+The smaller budget adds nothing here. It is for latencies above 1 s, which the delay does not follow.
+
+**This is a trade-off.** The test charges nothing for a substitution, so there the hedges won: a save now waits for a slow machine. To have both, a substitution must become cheap, or slow machines must hold fewer buckets.
+For up to a few minutes after such a load, the first save that meets a paused holder waits up to 1 s instead of 30 ms.
+
 ## Wrong guesses
 
 - **Time refills the budget.** At first any request could use the four retries a second. 200 reads from slow holders then made 179 to 213 hedges in 43-51 s, against 16 now.
@@ -80,7 +111,7 @@ That set-up did not reproduce the 5.6 copies of the 245 machines, where the writ
 ## Costs and what is left
 
 - 100 concurrent reads of blocks whose three holders all have hung disks reach the archive after 9-11 s instead of 2.5 s. One such read takes as long as before.
-- Copies behind one that the budget has replaced follow it for free during that holder's backoff. So uniformly late holders cause 11-25% more copies in the test, not 5%.
+- Copies behind one that the budget has replaced follow it for free during that holder's backoff. So uniformly late holders caused 11-25% more copies in the test, not 5%.
 - A lookup has no notion of progress. A read that waits for one still counts as stalled after 1 s, and only the budgets restrain it.
 - The mount's `timeout` is still a deadline, so a single call that advances for over 30 s fails.
 - A holder of an earlier release reports no progress of a request or its queue, and its share of the window is released only by its answer.

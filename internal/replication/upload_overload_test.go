@@ -2,6 +2,8 @@ package replication_test
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -141,5 +143,54 @@ func TestHolderWithAHungDiskIsReplacedAlthoughItSendsBlocks(t *testing.T) {
 			assert.Less(t, time.Since(startTime), 150*time.Millisecond, "on the fake clock")
 		}
 		reads.Wait()
+	})
+}
+
+// A tenth of the machines are short of CPU time, so their latency is high and has a long tail.
+func TestSlowMachinesCauseFewSubstitutions(t *testing.T) {
+	const saveCount, saveInterval = 3000, 20 * time.Millisecond
+	var isLoaded atomic.Bool
+	runCluster(t, options{PeerCount: 60, Configure: func(index int, config *peerConfig) {
+		meanDelay := 2 * time.Millisecond
+		if index%10 == 9 {
+			meanDelay = 80 * time.Millisecond
+		}
+		config.Replication.BucketBits = 8
+		config.Replication.Transport = delayingTransport{config.Replication.Transport, replicationpb.StoreMethod, func([]byte) time.Duration {
+			if !isLoaded.Load() {
+				return 0
+			}
+			return time.Duration(rand.ExpFloat64() * float64(meanDelay))
+		}}
+	}}, func(t *testing.T, c *cluster) {
+		writer := prepareWriter(t, c)
+		isLoaded.Store(true)
+		locatedCount := sumMetric(t, "located_buckets_total", writer)
+		durations := make([]time.Duration, saveCount)
+		var saves sync.WaitGroup
+		for index := range durations {
+			saves.Go(func() {
+				startTime := time.Now()
+				uploadBlocks(t, writer, 1, 1000)
+				durations[index] = time.Since(startTime)
+			})
+			time.Sleep(saveInterval)
+		}
+		saves.Wait()
+		slices.Sort(durations)
+		substitutionCount := sumMetric(t, "substitute_writes_total", c.Peers...)
+		t.Logf("%.0f hedges, %.0f substitutions and %.0f located buckets; saves took %s/%s", sumMetric(t, "hedged_copies_total", writer), substitutionCount,
+			sumMetric(t, "located_buckets_total", writer)-locatedCount, durations[saveCount/2], durations[saveCount*99/100])
+		require.Less(t, substitutionCount, saveCount/20.0)
+
+		// Once the load has ended, a paused holder is left as soon as before.
+		isLoaded.Store(false)
+		time.Sleep(4 * time.Minute)
+		setIsolated(c, c.Peers[1], true)
+		for range 200 {
+			startTime := time.Now()
+			uploadBlocks(t, writer, 1, 1000)
+			require.Less(t, time.Since(startTime), 500*time.Millisecond, "on the fake clock")
+		}
 	})
 }

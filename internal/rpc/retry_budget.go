@@ -18,6 +18,9 @@ const (
 // further requests would raise (journal/overload-feedback.md). The zero value is a full budget. It is safe for
 // concurrent use.
 type RetryBudget struct {
+	// Cost, unless it is zero, is the load that a retry causes, in first attempts. It divides the rates at which retries are earned.
+	Cost int
+
 	mutex         sync.Mutex
 	debt          int // in requests
 	lastRetryTime time.Time
@@ -39,10 +42,10 @@ func (b *RetryBudget) TryOptionalRetry() bool { return b.tryDebit(false) }
 func (b *RetryBudget) tryDebit(mayRefill bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now := time.Now()
-	if b.debt+requestsPerRetry <= maxSavedRetries*requestsPerRetry {
-		b.debt += requestsPerRetry
-	} else if !mayRefill || now.Sub(b.lastRetryTime) < RetryRefillInterval {
+	now, cost := time.Now(), max(b.Cost, 1)
+	if price := cost * requestsPerRetry; b.debt+price <= maxSavedRetries*price {
+		b.debt += price
+	} else if !mayRefill || now.Sub(b.lastRetryTime) < time.Duration(cost)*RetryRefillInterval {
 		return false
 	}
 	b.lastRetryTime = now

@@ -26,5 +26,11 @@ func TestRetryBudget(t *testing.T) {
 		require.Equal(t, 1, countAllowedRetries(&budget), "time alone saves no burst")
 		budget.RecordRequests(1 << 20)
 		require.Equal(t, maxSavedRetries, countAllowedRetries(&budget))
+
+		expensive := RetryBudget{Cost: 10}
+		require.Equal(t, maxSavedRetries, countAllowedRetries(&expensive))
+		expensive.RecordRequests(400)
+		time.Sleep(9 * RetryRefillInterval)
+		require.Equal(t, 2, countAllowedRetries(&expensive))
 	})
 }

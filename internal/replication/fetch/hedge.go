@@ -153,17 +153,15 @@ func (h *hedge) tryStart() bool {
 	return h.done != nil
 }
 
-// admitLocked charges the budget for the hedge. Leaving a source is free if it is down or paused, if it has just lost to
-// another hedge, or if it is as unresponsive as one whose connection would have been closed.
+// admitLocked charges the budget for the hedge. Leaving a source is free if it is down or unresponsive, or has just lost
+// to another hedge.
 func (h *hedge) admitLocked(now time.Duration) bool {
 	c, source := h.client, h.batch.source
 	progressTime := source.GetProgressTime(replicationpb.FetchMethod, h.startTime)
 	switch stalledFor := now - progressTime; {
 	case progressTime > h.startTime && stalledFor < max(h.delay, maxProgressInterval):
 		return c.hedgeBudget.TryOptionalRetry()
-	case stalledFor >= h.delay && (source.ReadBackoff.IsActive(now) || c.Peers.IsDown(source)),
-		stalledFor >= stallDelay && c.Peers.IsSilentFor(source, stallDelay),
-		stalledFor >= rpc.SilenceTimeout:
+	case stalledFor >= h.delay && (source.ReadBackoff.IsActive(now) || c.Peers.IsDown(source)), c.Peers.IsUnresponsive(source, stalledFor):
 		return true
 	}
 	return c.hedgeBudget.TryRetry()

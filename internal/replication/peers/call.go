@@ -9,8 +9,12 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-// probeInterval is the least time between two probes of one peer, and the timeout of each.
-const probeInterval = 5 * time.Second
+const (
+	// probeInterval is the least time between two probes of one peer, and the timeout of each.
+	probeInterval = 5 * time.Second
+	// pauseDuration is the silence after which a peer with a stalled call counts as paused.
+	pauseDuration = time.Second
+)
 
 // CallPeer calls target, and records whether it is down.
 func (t *Table) CallPeer(ctx context.Context, target *Peer, method *rpc.Method, request, response rpc.Message) error {
@@ -44,9 +48,10 @@ func (t *Table) HasAnsweredSince(target *Peer, since time.Duration) bool {
 	return target == t.Self || target.answerTime.Load() > int64(max(since, 0))
 }
 
-// IsSilentFor reports whether no data at all has arrived from target for duration.
-func (t *Table) IsSilentFor(target *Peer, duration time.Duration) bool {
-	return time.Since(t.transport.GetLastReceiveTime(target.Address)) >= duration
+// IsUnresponsive reports whether target, at which a call has made no progress for stalledFor, counts as paused: it has sent
+// nothing at all for pauseDuration, or the stall is as long as a silence that ends a connection.
+func (t *Table) IsUnresponsive(target *Peer, stalledFor time.Duration) bool {
+	return stalledFor >= rpc.SilenceTimeout || min(stalledFor, time.Since(t.transport.GetLastReceiveTime(target.Address))) >= pauseDuration
 }
 
 // IsDown reports whether the last call to target failed in the transport. If so, it has target probed from time to

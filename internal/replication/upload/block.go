@@ -175,10 +175,16 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, isSubstitute bool, err 
 	uploader := b.upload.uploader
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	attempt := &b.attempts[b.findAttemptLocked(target)]
+	if attempt.isForMember && (isSubstitute || err != nil) {
+		uploader.Locator.MarkStale(b.bucket)
+	}
+	if now := uploader.Peers.GetUptime(); attempt.status == copyLate && err == nil {
+		uploader.tailLatencies[b.lane].recordUnnecessaryHedge(target, now-attempt.startTime, now)
+	}
 	if b.isFinished {
 		return
 	}
-	attempt := &b.attempts[b.findAttemptLocked(target)]
 	if err != nil {
 		if attempt.status = copyFailed; !errors.Is(b.lastError, errkind.NoSpace) {
 			b.lastError = err

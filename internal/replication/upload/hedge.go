@@ -3,6 +3,7 @@ package upload
 import (
 	"time"
 
+	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -16,6 +17,10 @@ const (
 	transferTimePerByte      = 30 * time.Nanosecond // three copies at 100 MB/s
 	maximumBacklogHedgeDelay = 500 * time.Millisecond
 )
+
+// substitutionCost is the rpc.RetryBudget.Cost of a hedge. The substitute publishes the bucket, archives the block at once, and
+// hands it over, which is over 100 calls. A budget at that price would not cover the failures of a quiet cluster.
+const substitutionCost = 10
 
 // unansweredHedgeDelays is how long, by lane, a copy may make no progress while its block has no synced one.
 var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
@@ -40,8 +45,15 @@ func (a *copyAttempt) getProgressTime(now time.Duration) time.Duration {
 	return max(a.startTime, a.target.GetProgressTime(replicationpb.StoreMethod, startTime))
 }
 
-// hedgeLateCopies replaces the copies that have made no progress for hedgeDelay, as far as the budget allows. Leaving a
-// peer that is down, or that another block has just found late, costs nothing.
+// admitHedgeLocked charges the budget for replacing the copy at target. That is free if target is down, if another block has
+// just found it late, or if it is unresponsive although another holder has answered.
+func (b *outgoingBlock) admitHedgeLocked(target *peers.Peer, stalledFor, now time.Duration) bool {
+	uploader := b.upload.uploader
+	return target.WriteBackoff.IsActive(now) || uploader.Peers.IsDown(target) || b.syncedCount > 0 && uploader.Peers.IsUnresponsive(target, stalledFor) ||
+		uploader.retryBudget.TryRetry()
+}
+
+// hedgeLateCopies replaces the copies that have made no progress for hedgeDelay, as far as the budget allows.
 func (b *outgoingBlock) hedgeLateCopies() {
 	uploader := b.upload.uploader
 	b.mu.Lock()
@@ -57,10 +69,14 @@ func (b *outgoingBlock) hedgeLateCopies() {
 		if attempt.status != copyInFlight {
 			continue
 		}
-		switch remaining := attempt.getProgressTime(now) + b.hedgeDelay - now; {
-		case remaining > 0:
-			nextDelay = min(nextDelay, remaining)
-		case attempt.target.WriteBackoff.IsActive(now) || uploader.Peers.IsDown(attempt.target) || uploader.retryBudget.TryRetry():
+		delay := b.hedgeDelay
+		if !attempt.target.WriteBackoff.IsActive(now) && !uploader.Peers.IsDown(attempt.target) {
+			delay = max(delay, uploader.tailLatencies[b.lane].getDelay(now))
+		}
+		switch stalledFor := now - attempt.getProgressTime(now); {
+		case stalledFor < delay:
+			nextDelay = min(nextDelay, delay-stalledFor)
+		case b.admitHedgeLocked(attempt.target, stalledFor, now):
 			attempt.status, hasHedged = copyLate, true
 			attempt.target.WriteBackoff.RecordFailure(now)
 			uploader.hedgedCopies.Inc()

@@ -186,9 +186,6 @@ func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDeliv
 		batch = append(batch, uploader.lanes.takeAll(lane)...)
 	}
 	for _, queued := range batch {
-		if isSubstitute {
-			uploader.Locator.MarkStale(queued.bucket)
-		}
 		queued.recordResult(target, isSubstitute, err)
 	}
 }

@@ -67,6 +67,9 @@ func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers
 	if len(sliceutil.Filter(b.attempts, copyAttempt.isAlwaysOn)) >= maxAlwaysOnAttemptCount {
 		return nil
 	}
+	if uploader.Peers.CountAlwaysOnCopies(uploader.listCachedMembers(b.bucket)) < b.requiredAlwaysOnCount {
+		uploader.Locator.MarkStale(b.bucket) // it may have moved to always-on peers
+	}
 	now := uploader.Peers.GetUptime()
 	isUp := func(target *peers.Peer) bool {
 		return target.IsAlwaysOn.Load() && int64(now) >= target.AlwaysOnRetryTime.Load() && b.isUsableLocked(target, counted) && !uploader.Peers.IsDown(target)
@@ -83,17 +86,22 @@ func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers
 // countRequiredAlwaysOnCopies returns how many always-on copies a block of b waits for: as many as b has such members,
 // because any further one would be handed over at once. A bucket that lacks a member may be about to recruit one.
 func (uploader *Uploader) countRequiredAlwaysOnCopies(b bucket.Number) int {
+	members := uploader.listCachedMembers(b)
+	count := uploader.Peers.CountAlwaysOnCopies(members)
+	if len(members) < bucket.CopyCount {
+		return max(count, uploader.countPossibleAlwaysOnCopies())
+	}
+	return count
+}
+
+func (uploader *Uploader) listCachedMembers(b bucket.Number) []*peers.Peer {
 	members := make([]*peers.Peer, 0, 2*bucket.CopyCount)
 	for _, holder := range uploader.Locator.GetLocations(b) {
 		if holder.State.IsMember() {
 			members = append(members, holder.Peer)
 		}
 	}
-	count := uploader.Peers.CountAlwaysOnCopies(members)
-	if len(members) < bucket.CopyCount {
-		return max(count, uploader.countPossibleAlwaysOnCopies())
-	}
-	return count
+	return members
 }
 
 func (uploader *Uploader) countPossibleAlwaysOnCopies() int {
@@ -120,7 +128,10 @@ func (uploader *Uploader) chooseWriteTarget(b bucket.Number, isEligible func(*pe
 		}
 		substitute = holder.Peer
 	}
-	uploader.Locator.MarkStale(b)
+	// A member that is only late is still a member.
+	if members := uploader.listCachedMembers(b); uploader.Peers.CountCopies(members) < bucket.CopyCount || slices.ContainsFunc(members, uploader.Peers.IsDown) {
+		uploader.Locator.MarkStale(b)
+	}
 	if substitute != nil {
 		return substitute
 	}

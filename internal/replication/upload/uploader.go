@@ -56,6 +56,7 @@ type Uploader struct {
 	localCopyBudget    *semaphore.Weighted // bytes of localCopies in memory
 	openUploads        sync.Map            // set of the *Upload that have a block
 	storeLatencies     [laneCount]peers.LatencyEstimator
+	tailLatencies      [laneCount]tailLatency
 	lanes              laneTable
 	retryBudget        rpc.RetryBudget
 
@@ -70,6 +71,7 @@ func New(config Config) *Uploader {
 		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}, heldLanes: map[*Upload][]laneKey{}},
 		EpochHolds:         EpochHolds{Changed: goroutine.NewSignal(), holds: map[*Upload]*epochHold{}},
 		shortUploadReserve: semaphore.NewWeighted(shortUploadReserveBytes),
+		retryBudget:        rpc.RetryBudget{Cost: substitutionCost},
 		localCopyBudget:    semaphore.NewWeighted(maxLocalCopyMemory),
 		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
