@@ -36,7 +36,7 @@ func (c *Change) Create(ctx context.Context, target Location, root *version.Root
 	if err := c.admit(ctx, appendRemoval([]effect{{after: root, to: target}}, target)...); err != nil {
 		return tree.Node{}, err
 	}
-	root.Replaced = target.Node.Pointer.Version
+	recordReplacement(root, target.Node)
 	node := c.drafts.Create(root)
 	c.unlink(target)
 	c.addEntry(target, node)
@@ -146,7 +146,7 @@ func (c *Change) Modify(ctx context.Context, node tree.Node, edit AttributeEdit)
 	if err := edit(c.credentials, &next); err != nil {
 		return err
 	}
-	if next.Origin == node.Root.Origin && !next.Content.Equal(node.Root.Content) {
+	if next.DropLineageIfOversized(); next.Origin == node.Root.Origin && !next.Content.Equal(node.Root.Content) {
 		next.Origin = version.Origin{}
 	}
 	if err := c.admit(ctx, effect{before: node, after: &next}); err != nil {
@@ -251,10 +251,18 @@ func (c *Change) checkNotAncestor(ctx context.Context, moved, destination tree.N
 	return errkind.NameTooLong.Errorf("the destination is more than %d directories deep", maxDirectoryDepth)
 }
 
+// recordReplacement notes that root takes the name of replaced, which may not exist.
+func recordReplacement(root *version.Root, replaced tree.Node) {
+	root.Replaced = replaced.Pointer.Version
+	if root.Kind == version.KindFile && replaced.Exists() && !replaced.IsLost() && replaced.Root.Kind == version.KindFile {
+		root.InheritLineage(replaced.Root)
+	}
+}
+
 func (c *Change) placeMoved(node tree.Node, target Location) {
 	if !node.IsLost() {
 		root := c.drafts.Modify(node)
-		if root.Replaced = target.Node.Pointer.Version; node.IsDirectory() {
+		if recordReplacement(root, target.Node); node.IsDirectory() {
 			root.ParentDirectory = target.Parent.Identity
 		}
 	}

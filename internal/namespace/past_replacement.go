@@ -16,9 +16,11 @@ import (
 
 const (
 	// Each file is followed through maxReplacementSteps saves by rename, and the files of one evaluation through
-	// maxSharedReplacementSteps more. The rest are skipped by their name, so that a read of the past ends within its timeout.
+	// maxSharedReplacementSteps more. The rest are skipped by their lineage, at most maxLineageSkips times, and then by their
+	// name, so that a read of the past ends within its timeout.
 	maxReplacementSteps       = 32
 	maxSharedReplacementSteps = 2048
+	maxLineageSkips           = 8
 	ownerHistoryPageSize      = 1024
 	// maxCachedHolders bounds Namespace.deletedHolders.
 	maxCachedHolders = 1 << 15
@@ -57,10 +59,20 @@ func newDeletedHolderCache() *deletedHolderCache {
 	return otter.Must(&otter.Options[id.Identity, tree.Node]{MaximumSize: maxCachedHolders})
 }
 
+// skipMode is how far one step follows the files that have replaced a deleted one.
+type skipMode uint8
+
+const (
+	skipNone skipMode = iota
+	// skipLineage goes to the last file of the next one's lineage that had the name. Without a lineage it is skipToPresent.
+	skipLineage
+	skipToPresent
+)
+
 // replacementStep has the arguments of loadNextHolder.
 type replacementStep struct {
-	deleted        id.Identity
-	skipsToPresent bool
+	deleted id.Identity
+	skip    skipMode
 }
 
 // findReplacement returns the current or last version of the file that has taken the place of deleted, through any number of
@@ -69,20 +81,24 @@ type replacementStep struct {
 // forCaller is the replacement that restricts the caller. For the owner of deleted, it precedes the first file of another user.
 func (e *pastEvaluation) findReplacement(ctx context.Context, deleted tree.Node) (replacement, forCaller tree.Node, err error) {
 	isOwner, isExempt := !e.credentials.IsRoot(), false
-	for step, skipsToPresent := 0, false; !skipsToPresent; step++ {
+	for step, skipCount, skip := 0, 0, skipNone; skip != skipToPresent; step++ {
 		if !deleted.Exists() || !deleted.Pointer.Version.IsZero() || deleted.Root.Kind != version.KindFile || deleted.Root.ParentDirectory.IsZero() {
 			break
 		}
 		if step >= maxReplacementSteps {
 			e.sharedStepCount++
-			skipsToPresent = e.sharedStepCount > maxSharedReplacementSteps
 		}
-		next, err := e.loadNextHolder(ctx, deleted, skipsToPresent)
+		if step >= maxReplacementSteps && e.sharedStepCount > maxSharedReplacementSteps {
+			if skip, skipCount = skipLineage, skipCount+1; skipCount > maxLineageSkips {
+				skip = skipToPresent
+			}
+		}
+		next, err := e.loadNextHolder(ctx, deleted, skip)
 		if err != nil || !next.Exists() {
 			return replacement, forCaller, err
 		}
 		// One of the skipped files may have been the caller's until a chown.
-		if isOwner = isOwner && deleted.Root.UID == e.credentials.UID && !skipsToPresent; isOwner && next.Root.UID != e.credentials.UID {
+		if isOwner = isOwner && deleted.Root.UID == e.credentials.UID && skip == skipNone; isOwner && next.Root.UID != e.credentials.UID {
 			uid, err := e.findInitialOwner(ctx, next, deleted.Pointer.Index)
 			if err != nil {
 				return replacement, forCaller, err
@@ -130,15 +146,15 @@ func (e *pastEvaluation) findInitialOwner(ctx context.Context, file tree.Node, i
 }
 
 // loadNextHolder returns the current or last version of the result of findNextHolder, which may not exist.
-func (e *pastEvaluation) loadNextHolder(ctx context.Context, deleted tree.Node, skipsToPresent bool) (tree.Node, error) {
-	if holder, isCached := e.deletedHolders.GetIfPresent(deleted.Identity); isCached && !skipsToPresent {
+func (e *pastEvaluation) loadNextHolder(ctx context.Context, deleted tree.Node, skip skipMode) (tree.Node, error) {
+	if holder, isCached := e.deletedHolders.GetIfPresent(deleted.Identity); isCached && skip == skipNone {
 		return holder, nil
 	}
-	step := replacementStep{deleted.Identity, skipsToPresent}
+	step := replacementStep{deleted.Identity, skip}
 	if holder, isKnown := e.nextHolders[step]; isKnown {
 		return holder, nil
 	}
-	next, isImmediate, err := e.findNextHolder(ctx, deleted, skipsToPresent)
+	next, isImmediate, err := e.findNextHolder(ctx, deleted, skip)
 	if err != nil || next.IsZero() {
 		return tree.Node{}, err
 	}
@@ -151,7 +167,7 @@ func (e *pastEvaluation) loadNextHolder(ctx context.Context, deleted tree.Node, 
 		return tree.Node{}, err
 	}
 	// Without a majority, the last known version of a deleted file may not be its last.
-	if isImmediate && !skipsToPresent && e.current != nil && holder.Exists() && holder.Pointer.Version.IsZero() {
+	if isImmediate && skip == skipNone && e.current != nil && holder.Exists() && holder.Pointer.Version.IsZero() {
 		last := holder.Root
 		holder.Root = &version.Root{
 			Identity: last.Identity, Kind: last.Kind, Mode: last.Mode, UID: last.UID, GID: last.GID, ParentDirectory: last.ParentDirectory, Links: last.Links,
@@ -197,7 +213,7 @@ func (e *pastEvaluation) loadDirectoryChange(ctx context.Context, commit directo
 
 // findNextHolder returns the file that had the last name of deleted just after the deletion, which sets isImmediate, or else has
 // it now. An editor deletes the old file under a backup name, which stands for the original one.
-func (e *pastEvaluation) findNextHolder(ctx context.Context, deleted tree.Node, skipsToPresent bool) (holder id.Identity, isImmediate bool, err error) {
+func (e *pastEvaluation) findNextHolder(ctx context.Context, deleted tree.Node, skip skipMode) (holder id.Identity, isImmediate bool, err error) {
 	directory, index := deleted.Root.ParentDirectory, deleted.Pointer.Index
 	if e.current == nil && index > e.lastKnownIndex {
 		return id.Identity{}, false, nil
@@ -211,8 +227,13 @@ func (e *pastEvaluation) findNextHolder(ctx context.Context, deleted tree.Node, 
 	if err != nil {
 		return id.Identity{}, false, err
 	}
+	if skip == skipLineage {
+		if last, err := e.findEndOfLineage(ctx, directory, policy.GetOriginalName(name), index); err != nil || !last.IsZero() {
+			return last, false, err
+		}
+	}
 	candidates := []*version.Root{change.after, current[0].Root}
-	if skipsToPresent {
+	if skip != skipNone {
 		slices.Reverse(candidates)
 	}
 	for _, candidate := range candidates {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -125,8 +123,26 @@ func TestMoveIntoAPrivateDirectoryCoversManySavesByRename(t *testing.T) {
 
 func TestMoveIntoAPrivateDirectoryCoversThousandsOfSavesByRename(t *testing.T) {
 	t.Parallel()
-	err := checkMoveAfterSaves(t, maxFollowedSaves)
-	testenv.ExpectFailure(t, "past-of-an-often-replaced-file-stays-readable", time.Minute, func(context.Context) error { return err })
+	require.NoError(t, checkMoveAfterSaves(t, maxFollowedSaves))
+}
+
+func TestLineageIsFollowedThroughARenameAndLaterSaves(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runOnPastFixture(t, 3, func(f pastFixture) error {
+		ctx, renamed := f.t.Context(), newRootEntry("renamed")
+		first := f.saveByRename(firstOwner, 0o644, maxFollowedSaves)[0]
+		_, err := f.peer.Rename(ctx, superuser, newRootEntry("f"), renamed, namespace.RenameReplace)
+		require.NoError(f.t, err)
+		f.saveByRename(firstOwner, 0o600, 50)
+		require.NoError(f.t, f.checkRead(colleague, first), "the files that have taken the old name are unrelated")
+		for range 50 {
+			_, err = f.peer.Rename(ctx, superuser, newRootEntry("f"), renamed, namespace.RenameReplace)
+			require.NoError(f.t, err)
+			f.saveByRename(firstOwner, 0o600, 1)
+		}
+		f.setOwnerAndMode(firstOwner.UID, 0o644)
+		return f.checkReadIsDenied(colleague, first)
+	}))
 }
 
 // TestVersionOfALinkFromFormatLevel2NeedsAReachableNameAfterTheUpgrade in package quota has the links of earlier levels.

@@ -68,10 +68,10 @@ func (r *Root) getFormatVersion() byte {
 	return r.Content.getFormatVersion()
 }
 
-// HasSameAttributes reports whether r and other have the same owner, group, mode and extended attributes.
+// HasSameAttributes reports whether r and other have the same owner, group, mode and extended attributes, apart from their lineages.
 func (r *Root) HasSameAttributes(other *Root) bool {
 	return r.UID == other.UID && r.GID == other.GID && r.Mode == other.Mode &&
-		slices.EqualFunc(r.Xattrs, other.Xattrs, func(a, b Xattr) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
+		slices.EqualFunc(r.listOtherXattrs(), other.listOtherXattrs(), func(a, b Xattr) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
 }
 
 // Encode returns the root block:

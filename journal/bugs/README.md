@@ -19,7 +19,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A local process that writes through a mapping can undo another's `pwrite` to the same page](mapping-undoes-a-write-to-its-page.md) |
 | 2 | [`stat` can get `ESTALE` below a directory that several workstations keep moving between parents, beside local renames](moving-directory-gives-estale.md) |
 | 2 | [Just after a `chmod` on another workstation has opened a directory that other programs are walking, a call can still get `EACCES`](opened-directory-briefly-refuses.md) |
-| 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
 | 2 | [A save through a mapping that a quota refuses is listed without its bytes, from the eighth in a row or if the directory is above its limit](quota-drops-a-looping-mappers-bytes.md) |
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
@@ -215,6 +214,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [Another user's truncation of an empty file discarded unsaved writes, whose `close` then succeeded](other-users-truncation-discards-writes.md) |
 | 2 | [After someone else's `chgrp` or rename, an overwrite was not listed to the content's author](overwrite-is-listed-to-the-wrong-author.md) |
 | 2 | [An `overwritten` conflict stayed readable after its file was made private](overwritten-conflict-stays-readable.md) |
+| 2 | [A version stayed readable after its file was moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
 | 2 | [The past of a file stayed readable after it was made private](past-of-private-file-stays-readable.md) |
 | 2 | [While a ring member replayed its log, a past time was "in the future" and `.pumalo/at/TIME` did not exist](past-time-is-in-the-future.md) |
 | 2 | [A workstation that was off during a ring restore used members of the replaced ring that ran again](peer-misses-a-restored-ring.md) |
