@@ -143,6 +143,9 @@ func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func()
 		return err
 	}
 	opened.State.wasOpened.Store(true)
+	if !intent.Writes {
+		r.RecordReader(handle.GetState().Node)
+	}
 	out.Fh, out.OpenFlags = r.fs.files.Add(handle), cachingFlags[handle.Caching]
 	return nil
 }

@@ -105,6 +105,11 @@ func (p *Predictor) RecordRead(caller Caller, file tree.Node, requested Range, l
 	t.sendProposals(proposals)
 }
 
+// RecordOpen records that a program has opened a current file only for reading. It may have written that earlier.
+func (p *Predictor) RecordOpen(caller Caller, file tree.Node) {
+	p.updateTask(caller.TaskKey, func(t *task) { t.recordOpen(file) })
+}
+
 // RecordWrite records that a program has opened file, in directory, for writing. Its lookup then predicts nothing.
 func (p *Predictor) RecordWrite(caller Caller, directory, file id.Identity) {
 	p.extendBackoff(directory)

@@ -89,6 +89,7 @@ func (s *stream) advanceTo(requested Range) {
 // recordRead returns the ranges to propose, which are usually none.
 func (t *task) recordRead(threadID uint32, f *file, requested Range) (proposals []proposal) {
 	isFirstRead, wasReadWhole := f.readBytes == 0, f.isReadWhole()
+	t.tickReadBytes += requested.Length
 	if f.readBytes += requested.Length; isFirstRead {
 		t.recordFirstRead(f)
 	}

@@ -14,6 +14,11 @@ const (
 	tickInterval = time.Second
 	// A task ends after maxIdleTickCount ticks without a call.
 	maxIdleTickCount = 5
+	// A process that outlives its loads begins a new walk after maxQuietTickCount ticks in each of which it used fewer than
+	// minActiveUseCount files and read less than minActiveBytes.
+	maxQuietTickCount = 3
+	minActiveUseCount = 8
+	minActiveBytes    = 4 << 20
 	// maxNodeCount bounds the files and directories of one task, which then forgets all of them.
 	maxNodeCount   = 1 << 15
 	maxThreadCount = 1024
@@ -33,7 +38,10 @@ type task struct {
 
 	mu sync.Mutex
 	budget
-	idleTickCount int
+	idleTickCount, quietTickCount int
+	// tickUseCount and tickReadBytes count since the last tick.
+	tickUseCount  int
+	tickReadBytes int64
 	files         map[id.Identity]*file
 	directories   map[id.Identity]*directory
 	threads       map[uint32]*thread
@@ -45,8 +53,6 @@ type task struct {
 	// wholeBytes is the size of the files that it has read whole.
 	wholeBytes          int64
 	wholeLargeFileCount int
-	// recentHosts have recently changed directories whose files it uses.
-	recentHosts map[string]bool
 
 	walkState
 	listState
@@ -76,9 +82,13 @@ type file struct {
 	item
 	suffix string
 	// class is nil before the file is loaded.
-	class                       *class
-	isUsed, isWritten, isListed bool
-	readBytes                   int64
+	class            *class
+	isUsed, isListed bool
+	// wasMissed is set if its last lookup waited.
+	wasMissed bool
+	// isWritten is set if the task has written the file and not opened it for reading since, or if it has just been overwritten.
+	isWritten bool
+	readBytes int64
 	// streams has the most recently used first. head is the one that began at offset 0.
 	streams []*stream
 	head    *stream
@@ -101,12 +111,20 @@ func (f *file) hasDataBlocks() bool {
 type directory struct {
 	item
 	listing
+	directoryUse
+}
+
+// directoryUse is the evidence for the walk.
+type directoryUse struct {
 	// enterTime is when the task first used it or something below it, or zero.
 	enterTime time.Time
 	// lastName is the entry that the task has used last.
 	lastName string
 	// useCount counts the used files and entered directories at or below it, and usedFileCount only the files.
 	useCount, usedFileCount int
+	// burstCount files at or below it were used in quick succession, until burstTime.
+	burstCount int
+	burstTime  time.Time
 	// largestChildUseCount is the highest useCount of the enteredChildCount subdirectories that the task has entered.
 	largestChildUseCount, enteredChildCount int
 	// isListedByTask is set once the task has listed it, and wasPredicted if it was loaded before the task entered it.
@@ -130,7 +148,7 @@ func (t *task) forgetNodes() {
 		t.expireCharge(&d.rootCharge)
 	}
 	t.files, t.directories, t.threads = map[id.Identity]*file{}, map[id.Identity]*directory{}, map[uint32]*thread{}
-	t.classes, t.suffixUses, t.recentHosts, t.walkState = map[classKey]*class{}, map[string]int{}, map[string]bool{}, walkState{}
+	t.classes, t.suffixUses, t.walkState = map[classKey]*class{}, map[string]int{}, newWalkState()
 }
 
 func (t *task) isFull() bool { return len(t.files)+len(t.directories) >= maxNodeCount }
@@ -153,6 +171,9 @@ func (t *task) findFile(identity id.Identity, parent *directory, name string) *f
 		t.files[identity] = f
 	}
 	if parent != nil {
+		if f.name != name {
+			f.suffix = getSuffix(name)
+		}
 		f.parent, f.name = parent, name
 	}
 	return f
@@ -166,6 +187,16 @@ func (t *task) findDirectory(identity id.Identity, parent *directory, name strin
 		t.directories[identity] = d
 	}
 	return d
+}
+
+// moveTo follows a rename, unless the records of other renames would make that a cycle.
+func (d *directory) moveTo(parent *directory, name string) {
+	for ancestor := parent; ancestor != d; ancestor = ancestor.parent {
+		if ancestor == nil {
+			d.parent, d.name, d.directoryUse = parent, name, directoryUse{}
+			return
+		}
+	}
 }
 
 // findParent returns the directory of the first of positions and the name in it, or nil if there is none.
@@ -200,7 +231,7 @@ func (t *task) markEntered(d *directory) {
 		return
 	}
 	t.markEntered(d.parent)
-	d.enterTime, d.wasPredicted = time.Now(), d.isRequested
+	d.enterTime, d.wasPredicted = time.Now(), d.isRequested && !d.isFound
 	if t.markFound(&d.item); d.parent != nil {
 		d.parent.enteredChildCount++
 	}
@@ -209,7 +240,10 @@ func (t *task) markEntered(d *directory) {
 
 // countUse adds one use, of fileCount files, to d and the directories above it.
 func (d *directory) countUse(fileCount int) {
-	for ; d != nil; d = d.parent {
+	for now := time.Now(); d != nil; d = d.parent {
+		if fileCount > 0 {
+			d.burstCount, d.burstTime = d.getBurstCount(now)+fileCount, now
+		}
 		if d.useCount, d.usedFileCount = d.useCount+1, d.usedFileCount+fileCount; d.parent != nil {
 			d.parent.largestChildUseCount = max(d.parent.largestChildUseCount, d.useCount)
 		}
@@ -242,6 +276,9 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 	case entry.Identity.IsZero():
 	case entry.Kind == version.KindDirectory:
 		child := t.findDirectory(entry.Identity, d, entry.Name)
+		if child.parent != d || child.name != entry.Name {
+			child.moveTo(d, entry.Name)
+		}
 		if child.enterTime.IsZero() {
 			t.markEntered(child)
 			t.moveWalk(&child.item, !isCached)
@@ -251,7 +288,7 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		if previous := thread.foundFile; previous != f && previous != nil {
 			t.useFile(previous)
 		}
-		if thread.foundFile = f; f.isWritten {
+		if thread.foundFile, f.wasMissed = f, !isCached; f.isWritten {
 			return
 		}
 		t.hasOutdatedFiles = t.hasOutdatedFiles || f.isUsed && !isCached
@@ -273,11 +310,28 @@ func (t *task) recordListing(d *directory) {
 	}
 }
 
+func (t *task) recordOpen(node tree.Node) {
+	f := t.files[node.Identity]
+	if f == nil || !node.Exists() {
+		return
+	}
+	wasWritten := f.isWritten
+	if f.isWritten = isJustOverwritten(node, f.parent); wasWritten && !f.isWritten {
+		t.markFound(&f.item)
+		t.moveWalk(&f.item, f.wasMissed)
+	}
+	t.useFile(f)
+}
+
 func (t *task) recordWrite(identity id.Identity) {
 	if t.hasWritten = true; t.isFull() {
 		t.forgetNodes()
 	}
-	t.findFile(identity, nil, "").isWritten = true
+	// Its save ends its lease, so a walk may load it again.
+	f := t.findFile(identity, nil, "")
+	if f.isWritten = true; !f.isLoading && f.readBytes == 0 {
+		f.isFound, f.isRequested = false, false
+	}
 }
 
 // useFile counts a file as evidence for the files near it, unless the task has written it.
@@ -291,7 +345,7 @@ func (t *task) useFile(f *file) {
 	if !t.isRecentSuffix(f.suffix) {
 		t.requestPlan()
 	}
-	f.isUsed, t.usedFileCount = true, t.usedFileCount+1
+	f.isUsed, t.usedFileCount, t.tickUseCount = true, t.usedFileCount+1, t.tickUseCount+1
 	t.suffixUses[f.suffix] = t.usedFileCount
 	f.parent.countUse(1)
 	t.recordHost(f.parent)
@@ -338,12 +392,24 @@ func (t *task) recordFirstRead(f *file) {
 
 // runUntilIdle runs the planner on request, and ages the predictions.
 func (t *task) runUntilIdle() {
-	ticker := time.NewTicker(tickInterval)
+	ticker, rest := time.NewTicker(tickInterval), time.NewTimer(tickInterval)
 	defer ticker.Stop()
-	for isActive := true; isActive; {
+	defer rest.Stop()
+	for isActive, isResting, isDue := true, false, false; isActive; {
 		select {
 		case <-t.planSignal:
-			goroutine.Sleep(t.lifetime, t.runPlanner())
+			// The task's own directory cannot wait for the end of a rest.
+			if isResting {
+				isDue = true
+				t.planNearMiss()
+			} else {
+				isResting = true
+				rest.Reset(t.runPlanner())
+			}
+		case <-rest.C:
+			if isResting, isDue = isDue, false; isResting {
+				rest.Reset(t.runPlanner())
+			}
 		case <-ticker.C:
 			isActive = t.agePredictions()
 		case <-t.lifetime.Done():
@@ -374,6 +440,11 @@ func (t *task) agePredictions() bool {
 			expire(&d.rootCharge)
 		}
 	}
-	t.idleTickCount++
+	if t.quietTickCount++; t.tickUseCount >= minActiveUseCount || t.tickReadBytes >= minActiveBytes {
+		t.quietTickCount = 0
+	} else if t.quietTickCount%maxQuietTickCount == 0 {
+		t.restartWalk()
+	}
+	t.idleTickCount, t.tickUseCount, t.tickReadBytes = t.idleTickCount+1, 0, 0
 	return t.idleTickCount <= maxIdleTickCount
 }

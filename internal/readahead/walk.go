@@ -13,14 +13,14 @@ import (
 // Files with a suffix that the task has used recently come first, because programs read one kind of file after another.
 const (
 	// maxVisitCount bounds the entries that one sweep examines.
-	maxVisitCount = 8192
+	maxVisitCount, maxNearVisitCount = 8192, 64
 	// A pass rests for minRestTime, and restTimePerVisit for each entry, so that planning takes a small part of a core.
 	minRestTime      = 200 * time.Microsecond
 	restTimePerVisit = time.Microsecond
 
 	// A suffix is recent until recentUseCount files with others have been used.
 	recentUseCount = 64
-	// Outside its own directory, a task gets files of other suffixes once it has used minUsesForAnySuffix.
+	// A task gets files of other suffixes from the directories of its files, and from a subtree in which it has used minUsesForAnySuffix.
 	minUsesForAnySuffix = 16
 	// sharedDivisor keeps a few files outside a shot from extending the walk to the shots beside it.
 	sharedDivisor = 4
@@ -44,6 +44,20 @@ type walkState struct {
 	// hasOutdatedFiles is set if a file that the task has used before is no longer cached.
 	hasOutdatedFiles bool
 	refreshTime      time.Time
+	// missPosition, if not nil, is a directory in which the task has waited, and which no pass has completed since.
+	missPosition *directory
+	// recentHosts have recently changed directories whose files the task uses.
+	recentHosts map[string]bool
+}
+
+func newWalkState() walkState { return walkState{recentHosts: map[string]bool{}} }
+
+// restartWalk forgets which directories the task has used, so that its next load does not look like a part of the last.
+func (t *task) restartWalk() {
+	for _, d := range t.directories {
+		d.directoryUse = directoryUse{}
+	}
+	t.walkState, t.listState = newWalkState(), listState{}
 }
 
 // moveWalk records that the task has reached an entry. isMiss reports that it waits for that.
@@ -53,6 +67,9 @@ func (t *task) moveWalk(reached *item, isMiss bool) {
 	}
 	isNewDirectory := t.position != reached.parent
 	t.position, t.hasMissed, t.hasNewMiss = reached.parent, t.hasMissed || isMiss, t.hasNewMiss || isMiss
+	if isMiss {
+		t.missPosition = reached.parent
+	}
 	for ; reached.parent != nil; reached = &reached.parent.item {
 		reached.parent.lastName = reached.name
 	}
@@ -101,27 +118,28 @@ type plan struct {
 	// awaitsRoom is set until enough has been refunded for a large batch of roots.
 	awaitsRoom bool
 	// isSecondSweep selects the files whose suffixes are not recent.
-	isSecondSweep bool
-	visitCount    int
+	isSecondSweep             bool
+	visitCount, maxVisitCount int
+	// loadingCount of the visited files are not loaded yet.
+	loadingCount int
 	// usedCount and unusedCount count the files with recent suffixes that the first sweep has visited.
 	usedCount, unusedCount int
 	level                  confidence
-	// enterTime is that of the directory whose subtree is being visited.
-	enterTime time.Time
+	// top is the directory whose subtree is being visited.
+	top *directory
 }
 
 // runPlanner makes one pass, and returns the time for which the planner should rest.
 func (t *task) runPlanner() time.Duration {
 	t.mu.Lock()
-	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass()}
+	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass(), maxVisitCount: maxVisitCount}
 	t.hasNewMiss = false
 	t.updateBacking()
 	p.planListedFiles()
-	isWriter := t.hasWritten && t.usedFileCount == 0
 	if t.hasOutdatedFiles && time.Since(t.refreshTime) >= refreshInterval {
 		p.isRefresh, t.hasOutdatedFiles, t.refreshTime = true, false, time.Now()
 	}
-	if t.position != nil && !isWriter && (p.isRefresh || !t.isFollowingProfile()) {
+	if t.position != nil && (p.isRefresh || t.mayWalk()) {
 		p.planWalk()
 	}
 	if !p.isIncomplete {
@@ -133,6 +151,28 @@ func (t *task) runPlanner() time.Duration {
 	t.mu.Unlock()
 	t.sendProposals(p.proposals)
 	return minRestTime + time.Duration(p.visitCount)*restTimePerVisit
+}
+
+// planNearMiss makes a short pass over the files of the directory in which the task has waited last.
+func (t *task) planNearMiss() {
+	t.mu.Lock()
+	p := &plan{task: t, isScattered: t.hasScatteredClass(), maxVisitCount: maxNearVisitCount, level: confidenceHigh}
+	if d := t.missPosition; d != nil && t.mayWalk() {
+		p.top = d
+		p.visitDirectory(d, nil, false)
+		p.isSecondSweep, p.level, p.visitCount = true, confidenceMedium, 0
+		if p.visitDirectory(d, nil, false); !d.isLoading && !d.isListing && p.loadingCount == 0 {
+			t.missPosition = nil
+		}
+	}
+	p.startLoads()
+	t.mu.Unlock()
+	t.sendProposals(p.proposals)
+}
+
+// mayWalk is false for a task that only writes, and for one that a profile leads.
+func (t *task) mayWalk() bool {
+	return (!t.hasWritten || t.usedFileCount > 0) && !t.isFollowingProfile()
 }
 
 func (p *plan) planWalk() {
@@ -148,7 +188,7 @@ func (p *plan) planWalk() {
 // sweepOutward visits the task's directory, and then those above it up to top. If top is nil, it returns the last that qualifies.
 func (p *plan) sweepOutward(top *directory) *directory {
 	last, sharedCount := p.position, 0
-	p.level, p.enterTime = confidenceHigh, last.enterTime
+	p.level, p.top = confidenceHigh, last
 	if p.isSecondSweep {
 		p.level = confidenceMedium
 	}
@@ -168,7 +208,7 @@ func (p *plan) sweepOutward(top *directory) *directory {
 		if top == nil && sharedCount > 0 && p.unusedCount > p.usedCount && !child.wasPredicted && !d.isListedByTask {
 			break
 		}
-		if p.level, p.enterTime = confidenceMedium, d.enterTime; (sharedCount > 0 || p.isSecondSweep) && !child.wasPredicted && !p.isDense() {
+		if p.level, p.top = confidenceMedium, d; (sharedCount > 0 || p.isSecondSweep) && !child.wasPredicted && !p.isDense() {
 			p.level = confidenceLow
 		}
 		p.visitDirectory(d, child, true)
@@ -194,7 +234,7 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 		p.unusedCount += unloadedDirectoryWeight
 		return
 	}
-	if p.isBeingWritten(d, p.enterTime) {
+	if p.isBeingWritten(d, p.top.enterTime) {
 		return
 	}
 	if !p.requestListing(d) {
@@ -227,7 +267,7 @@ func (p *plan) visitEntries(d *directory, start int, visit func(version.Entry)) 
 		count -= start
 	}
 	for index := 0; index < count && !p.isOutOfRoom; index++ {
-		if p.visitCount++; p.visitCount > maxVisitCount || p.isFull() {
+		if p.visitCount++; p.visitCount > p.maxVisitCount || p.isFull() {
 			p.isOutOfRoom, p.isIncomplete = true, true
 		} else {
 			visit(d.entries[(start+index)%len(d.entries)])
@@ -237,7 +277,7 @@ func (p *plan) visitEntries(d *directory, start int, visit func(version.Entry)) 
 
 func (p *plan) visitFile(d *directory, entry version.Entry) {
 	f, suffix := p.files[entry.Identity], getSuffix(entry.Name)
-	if p.isRecentSuffix(suffix) == p.isSecondSweep || p.isSecondSweep && d != p.position && p.usedFileCount < minUsesForAnySuffix {
+	if p.isRecentSuffix(suffix) == p.isSecondSweep || p.isSecondSweep && p.top.usedFileCount < minUsesForAnySuffix && d.usedFileCount == 0 {
 		return
 	}
 	if f != nil && f.isFound {
@@ -249,12 +289,13 @@ func (p *plan) visitFile(d *directory, entry version.Entry) {
 		f = p.findFile(entry.Identity, d, entry.Name)
 	}
 	switch {
-	case f.isWritten:
 	case f.isFound && !f.node.Exists() && !f.isRequested: // The task is loading it, or needs only its attributes.
 		p.refreshRoot(f)
 	case p.requestRoot(&f.item):
 		p.refreshRoot(f)
 		p.proposeData(f, p.level)
+	case f.isLoading:
+		p.loadingCount++
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -304,5 +305,18 @@ func TestChangedFilesOfARepeatedLoadAreLoadedTogether(t *testing.T) {
 		f.missedCount = 0
 		f.readFiles(files)
 		require.LessOrEqual(t, f.missedCount, 2)
+	})
+}
+
+func TestLaterLoadOfOneProcessDoesNotExtendTheWalkToSiblingShots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first, second, third := f.addShot("/shots/a", 10), f.addShot("/shots/b", 10), f.addShot("/shots/c", 10)
+		f.readFiles(first)
+		for range 2 * maxQuietTickCount {
+			time.Sleep(tickInterval)
+			f.lookUp(f.caller, first[0])
+		}
+		f.readFiles(second)
+		require.Zero(t, countPreloaded(third))
 	})
 }

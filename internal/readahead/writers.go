@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
 )
 
 // A predicted root is leased, and each change of a leased file waits for its revocation. So the walk stays out of the
@@ -12,8 +13,13 @@ const (
 	// A directory is avoided for minBackoff after a write or a revocation, and twice as long after each further one.
 	minBackoff, maxBackoff = time.Minute, 16 * time.Minute
 	maxBackoffCount        = 8192
-	// minUsesDespiteBackoff is the number of files that a task must use in or below such a directory.
-	minUsesDespiteBackoff = 4
+	// A task must use minBurstCount files in or below such a directory, each within maxBurstGap of the last.
+	minBurstCount = 4
+	maxBurstGap   = 500 * time.Millisecond
+	// One file is enough if the directory has at most maxTrustedSize entries, and there is only a suspicion.
+	maxTrustedSize = 64
+	// A file that changed minOverwriteDelay after its directory was not merely created.
+	minOverwriteDelay = 2 * time.Second
 
 	// recentChangeAge is for how long a change suggests that more will follow.
 	recentChangeAge = time.Minute
@@ -51,23 +57,37 @@ func (t *task) backOffRevoked() {
 	}
 }
 
+// isJustOverwritten reports a file that has recently been changed in place. Its neighbors probably are too, so a read of it predicts none.
+func isJustOverwritten(node tree.Node, parent *directory) bool {
+	changeTime := node.Root.ChangeTime
+	return parent != nil && parent.node.Exists() && time.Since(changeTime) < recentChangeAge && changeTime.Sub(parent.node.Root.ChangeTime) > minOverwriteDelay
+}
+
+func (d *directory) getBurstCount(now time.Time) int {
+	if now.Sub(d.burstTime) > maxBurstGap {
+		return 0
+	}
+	return d.burstCount
+}
+
 // recordHost notes who has changed a directory whose files the task uses.
 func (t *task) recordHost(d *directory) {
-	if d != nil && d.node.Exists() && len(t.recentHosts) < maxRecentHostCount && time.Since(d.node.Root.ChangeTime) < recentChangeAge {
+	if d != nil && d.node.Exists() && (d.burstCount >= minBurstCount || d.node.Root.Content.Size <= maxTrustedSize) &&
+		len(t.recentHosts) < maxRecentHostCount && time.Since(d.node.Root.ChangeTime) < recentChangeAge {
 		t.recentHosts[d.node.Root.Host] = true
 	}
 }
 
 // isBeingWritten reports whether the walk should skip d, which is at or below a directory that the task entered at enterTime.
 func (t *task) isBeingWritten(d *directory, enterTime time.Time) bool {
-	if d.usedFileCount >= minUsesDespiteBackoff {
+	if d.getBurstCount(time.Now()) >= minBurstCount || d.usedFileCount >= maxTrustedSize {
 		return false
 	}
 	if last, hasBackoff := t.backoffs.GetIfPresent(d.identity); hasBackoff && time.Since(last.startTime) < last.duration {
 		return true
 	}
 	root := d.node.Root
-	if d.usedFileCount > 0 || d.isListedByTask || time.Since(root.ChangeTime) > recentChangeAge {
+	if d.usedFileCount > 0 && root.Content.Size <= maxTrustedSize || d.isListedByTask || time.Since(root.ChangeTime) > recentChangeAge {
 		return false
 	}
 	// An output directory changes while the task runs, or was changed by others than those who made its input.

@@ -97,3 +97,37 @@ func TestRevokedLeasesStopTheWalkUntilTheFilesAreUsed(t *testing.T) {
 		require.Greater(t, runTask(saved), len(saved)/2)
 	})
 }
+
+// A monitor reads one new save or frame each second, in the process that also loads shots.
+func TestOccasionalReadsOfNewFilesLoadNoNeighbors(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		frames := f.addFiles("/shot/output", ".json", 200, kiB)
+		var saves []*fakeNode
+		for machine := range 10 {
+			saves = append(saves, f.addFiles(fmt.Sprint("/work/", machine), ".dat", 16, kiB)...)
+		}
+		f.readFiles(f.addShot("/shot/assets", 4))
+		for index := range 10 {
+			time.Sleep(time.Second)
+			frames[0].parent.Root.ChangeTime, frames[0].parent.Root.Host, saves[16*index].Root.ChangeTime = time.Now(), "render17", time.Now()
+			f.visitFiles([]*fakeNode{frames[index], saves[16*index]}, 1, func(caller Caller, n *fakeNode) {
+				f.predictor.RecordOpen(caller, n.Node)
+				f.readRange(n, 0, n.getSize())
+			})
+		}
+		require.Zero(t, countPreloaded(slices.Concat(frames, saves)))
+	})
+}
+
+func TestWriterThatLaterReadsItsFilesGetsTheirLeases(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		files := f.addFiles("/shot", ".usda", 100, kiB)
+		f.overwriteFiles(files, 1)
+		for _, n := range files {
+			n.isLeased = false
+		}
+		f.missedCount = 0
+		f.visitFiles(files, 1, func(caller Caller, n *fakeNode) { f.predictor.RecordOpen(caller, n.Node) })
+		require.Less(t, f.missedCount, 2*minBurstCount)
+	})
+}

@@ -54,6 +54,11 @@ func (r *Request[State]) RecordListing(directory tree.Node) {
 	r.fs.predictor.RecordListing(r.getPredictedCaller(), directory, r.locateInode)
 }
 
+// RecordReader notes that the caller has opened a current file only for reading.
+func (r *Request[State]) RecordReader(file tree.Node) {
+	r.fs.predictor.RecordOpen(r.getPredictedCaller(), file)
+}
+
 // RecordWriter notes that the caller opens a current file for writing.
 func (r *Request[State]) RecordWriter(opened *nodes.Inode[State]) {
 	if entry := r.fs.Inodes.GetEntry(opened); entry.Parent != nil {
