@@ -151,13 +151,16 @@ func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	access, start := r.files[file], offset/pageSize*pageSize
-	if access == nil || access.IsWhole || offset >= maxOffset {
+	if access == nil || offset >= maxOffset {
 		return
 	}
 	t := access.trace
 	t.hasReadPastHeader = t.hasReadPastHeader || offset+length > maxHeaderBytes
-	if access.readBytes += length; access.size > minWholeFileSize {
+	if access.readBytes += max(min(length, access.size-offset), 0); access.size > minWholeFileSize {
 		t.lastNewTime = time.Now() // A large file may take longer than traceIdleTimeout.
+	}
+	if access.IsWhole {
+		return
 	}
 	if access.size > minWholeFileSize && 8*access.readBytes >= 7*access.size {
 		access.IsWhole, access.Ranges = true, nil

@@ -149,6 +149,7 @@ func (s *Service) handleExchange(ctx context.Context, _ *rpc.Caller, request *pr
 		response.Accesses, response.LastSequence = encodeAccesses(offered.accesses), offered.lastSequence
 		response.HasMore, response.IsEstablished = offered.hasMore, offered.isEstablished
 		response.LeaderAccessCount, response.ReaderCount = uint32(offered.leaderAccessCount), uint32(offered.readerCount)
+		response.ReadBytes = uint64(offered.readBytes)
 	}
 	return response, nil
 }
@@ -161,7 +162,10 @@ func (s *Service) handleReport(ctx context.Context, _ *rpc.Caller, request *prof
 	}
 	accesses, err := decodeAccesses(request.Accesses)
 	if err == nil {
-		s.updateProfile(key, func(stored *storedProfile) { stored.addReport(accesses, request.IsComplete) })
+		s.updateProfile(key, func(stored *storedProfile) {
+			stored.addReadBytes(int64(min(request.ReadBytes, maxOffset)))
+			stored.addReport(accesses, request.IsComplete)
+		})
 	}
 	return response, err
 }
@@ -197,7 +201,10 @@ func (s *Service) exchange(ctx context.Context, at cursor, additions []Access, a
 		return page{}, err
 	}
 	accesses, err := decodeAccesses(response.Accesses)
-	return page{accesses, max(response.LastSequence, at.afterSequence), response.HasMore, response.IsEstablished, int(response.LeaderAccessCount), int(response.ReaderCount)}, err
+	return page{
+		accesses: accesses, lastSequence: max(response.LastSequence, at.afterSequence), hasMore: response.HasMore, isEstablished: response.IsEstablished,
+		leaderAccessCount: int(response.LeaderAccessCount), readerCount: int(response.ReaderCount), readBytes: int64(min(response.ReadBytes, maxOffset)),
+	}, err
 }
 
 // findProfile returns the first page of the directory's profile, and the copy that has answered.
@@ -235,9 +242,9 @@ func (s *Service) findProfile(directory string) (first page, at cursor, err erro
 }
 
 // report sends the accesses of a task to every copy. A failure costs only a vote.
-func (s *Service) report(directory string, accesses []Access, isComplete bool) {
+func (s *Service) report(directory string, accesses []Access, isComplete bool, readBytes int64) {
 	encoded := encodeAccesses(accesses)
 	for copyIndex := range copyCount {
-		_, _ = s.handleReport(s.lifetime, nil, &profilepb.ReportRequest{Route: newRoute(directory, copyIndex), Accesses: encoded, IsComplete: isComplete})
+		_, _ = s.handleReport(s.lifetime, nil, &profilepb.ReportRequest{Route: newRoute(directory, copyIndex), Accesses: encoded, IsComplete: isComplete, ReadBytes: uint64(readBytes)})
 	}
 }

@@ -87,6 +87,9 @@ func (s *session) run(offered page) {
 	r, service, startTime := s.recorder, s.recorder.service, time.Now()
 	for service.lifetime.Err() == nil {
 		s.pending, s.afterSequence = append(s.pending, offered.accesses...), offered.lastSequence
+		if s.readerCount == 0 && offered.readerCount > 0 {
+			r.Predictor.RecordProfile(s.prefetcher.TaskKey, offered.readBytes)
+		}
 		s.readerCount, s.leaderAccessCount = cmp.Or(s.readerCount, offered.readerCount), offered.leaderAccessCount
 		if offered.readerCount >= minCrowdReaderCount && !offered.isEstablished {
 			r.Predictor.RecordCrowd(s.prefetcher.TaskKey)
@@ -228,13 +231,14 @@ func (s *session) takeAdditions() (additions []Access, accessCount int) {
 // report sends the accesses of an ended trace, unless they are too few to be a load, are a scan's, or say nothing new.
 func (s *session) report() {
 	var accesses []Access
+	var readBytes int64
 	fileCount, unpredictedCount := 0, 0
 	s.recorder.mu.Lock()
 	for _, access := range s.trace.accesses[s.firstIndex:] {
 		if s.trace.isOutput(access) {
 			continue
 		}
-		if accesses = append(accesses, access.Access); !access.Identity.IsZero() && !access.IsDirectory {
+		if accesses, readBytes = append(accesses, access.Access), readBytes+access.readBytes; !access.Identity.IsZero() && !access.IsDirectory {
 			fileCount++
 		}
 		if s.trace.predictions[access.Path].session == nil {
@@ -248,5 +252,5 @@ func (s *session) report() {
 	if !isLoad || isConfirmed && rand.IntN(confirmedReportInterval) != 0 || rand.IntN(max(s.readerCount, 1)) >= maxReporterCount {
 		return
 	}
-	s.recorder.service.report(s.directory, accesses, isComplete)
+	s.recorder.service.report(s.directory, accesses, isComplete, readBytes)
 }

@@ -41,6 +41,8 @@ type storedProfile struct {
 	// readerCount is as of readerTime.
 	readerCount float64
 	readerTime  time.Time
+	// readBytes is a moving average over the reports.
+	readBytes int64
 }
 
 type storedAccess struct {
@@ -149,6 +151,16 @@ func (p *storedProfile) addReport(accesses []Access, isComplete bool) {
 	})
 }
 
+// addReadBytes records what a task has read. It precedes the task's addReport.
+func (p *storedProfile) addReadBytes(readBytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.isEstablished {
+		p.readBytes = readBytes
+	}
+	p.readBytes += (readBytes - p.readBytes) / maxScore
+}
+
 func (e *storedAccess) voteOnRanges(read []Range, initialScore int8) {
 	keptCount := 0
 	for index, r := range e.Ranges {
@@ -175,6 +187,7 @@ type page struct {
 	hasMore, isEstablished bool
 	// These are as in profilepb.ExchangeResponse.
 	leaderAccessCount, readerCount int
+	readBytes                      int64
 }
 
 func (p *storedProfile) getPage(afterSequence uint64) page {
@@ -183,7 +196,7 @@ func (p *storedProfile) getPage(afterSequence uint64) page {
 	if afterSequence == 0 {
 		p.readerCount, p.readerTime = 1+p.readerCount*math.Exp(-float64(time.Since(p.readerTime))/float64(readerLifetime)), time.Now()
 	}
-	result := page{lastSequence: afterSequence, isEstablished: p.isEstablished, leaderAccessCount: int(p.leaderAccessCount), readerCount: int(p.readerCount)}
+	result := page{lastSequence: afterSequence, isEstablished: p.isEstablished, leaderAccessCount: int(p.leaderAccessCount), readerCount: int(p.readerCount), readBytes: p.readBytes}
 	rangeCount := 0
 	for _, entry := range p.entries[p.findSequenceLocked(afterSequence+1):] {
 		if result.hasMore = len(result.accesses) >= maxPageAccessCount || rangeCount >= maxPageRangeCount; result.hasMore {

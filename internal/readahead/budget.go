@@ -40,7 +40,8 @@ const (
 // budget is the account of one task.
 type budget struct {
 	maxAheadBytes int64
-	earnedBytes   int64
+	// earlierBytes is the part of earnedBytes from before the current load.
+	earnedBytes, earlierBytes int64
 	// backedBytes is what other tasks suggest that this one reads in all.
 	backedBytes int64
 	// hitBytes weighs the predictions that were used, and refundedBytes is what they had been charged.
@@ -59,8 +60,15 @@ type charge struct {
 }
 
 func (b *budget) getAllowance() int64 {
-	return max(b.earnedBytes, min(initialAllowance+allowancePerHit*b.hitBytes, max(maxStartAllowance, min(b.backedBytes/denseDivisor, maxBackedAllowance))))
+	limit := max(maxStartAllowance, min(b.backedBytes/denseDivisor, maxBackedAllowance))
+	return max(b.earnedBytes, b.earlierBytes+min(initialAllowance+allowancePerHit*b.hitBytes, limit))
 }
+
+// isBacked reports whether other tasks have raised the allowance.
+func (b *budget) isBacked() bool { return b.backedBytes/denseDivisor > maxStartAllowance }
+
+// beginLoad gives a process that outlives its loads the start of a new one. Those allowances do not add up.
+func (b *budget) beginLoad() { b.earlierBytes, b.hitBytes = b.earnedBytes, 0 }
 
 func (b *budget) getAheadBytes() int64 { return b.unusedBytes - b.expiredBytes + b.localBytes }
 

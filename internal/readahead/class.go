@@ -14,8 +14,6 @@ const (
 	sampleCount = 32
 	// wholeLength is the prefix of a file that is read to its end.
 	wholeLength = math.MaxInt64
-	// maxTileAmplification is how much larger than its tiles a file may be, to be fetched whole in place of a round trip for each.
-	maxTileAmplification = 4
 )
 
 // classKey groups the files that a program probably reads in the same way.
@@ -112,19 +110,15 @@ func (f *file) getPrefixLength() (length int64, isKnown bool) {
 
 func (f *file) isReadWhole() bool { return 4*f.readBytes >= 3*f.getSize() }
 
-// predictLength returns how much of the start of a file the task will read if it opens it. The task reads tiles of what
-// follows up to tiledLength, which is worth fetching if there is room to spare.
-func (t *task) predictLength(f *file) (length, tiledLength int64) {
-	size, known := f.getSize(), f.class.getPattern()
-	switch {
-	case known.isKnown && size <= maxTileAmplification*known.readBytes && known.readBytes > known.prefixLength:
-		return min(known.prefixLength, size), size
+// predictLength returns how much of the start of a file the task will read if it opens it.
+func (t *task) predictLength(f *file) int64 {
+	switch known := f.class.getPattern(); {
 	case known.isKnown:
-		return min(known.prefixLength, size), 0
-	case t.isDense() || t.readFileCount > 0 && size <= minContiguousBytes:
-		return size, 0
+		return min(known.prefixLength, f.getSize())
+	case t.isDense() || t.readFileCount > 0 && f.getSize() <= minContiguousBytes:
+		return f.getSize()
 	}
-	return 0, 0
+	return 0
 }
 
 // isDense reports a task that has read much, and reads its large files whole.

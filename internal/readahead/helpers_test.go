@@ -74,8 +74,8 @@ type fixture struct {
 	mu sync.Mutex
 	// missedBytes were read before they were proposed. unreadBytes were proposed or loaded, and are not read yet.
 	readBytes, missedBytes, unreadBytes, peakUnreadBytes int64
-	// missedCount lookups had to wait. preloadCount calls have loaded loadedCount roots.
-	missedCount, preloadCount, loadedCount, failurePercent int
+	// missedCount lookups and missedReadCount reads had to wait. preloadCount calls have loaded loadedCount roots.
+	missedCount, missedReadCount, preloadCount, loadedCount, failurePercent int
 }
 
 // runWithFixture fails if a goroutine of the Predictor outlives its lifetime.
@@ -210,6 +210,7 @@ func (f *fixture) lookUp(caller Caller, n *fakeNode) {
 // sendRead is one request of the kernel.
 func (f *fixture) sendRead(caller Caller, n *fakeNode, offset, length int64) {
 	f.mu.Lock()
+	previousMissedBytes := f.missedBytes
 	for page := offset / pageLength; page*pageLength < min(offset+length, n.getSize()) && n.getInlineSize() == 0; page++ {
 		switch {
 		case n.isRead[page]:
@@ -220,6 +221,9 @@ func (f *fixture) sendRead(caller Caller, n *fakeNode, offset, length int64) {
 			f.missedBytes += pageLength
 		}
 		n.isRead[page], f.readBytes = true, f.readBytes+pageLength
+	}
+	if f.missedBytes > previousMissedBytes {
+		f.missedReadCount++
 	}
 	f.mu.Unlock()
 	f.predictor.RecordRead(caller, n.Node, Range{offset, length}, n.locate)

@@ -1,6 +1,8 @@
 package readahead
 
 import (
+	"slices"
+
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -11,6 +13,8 @@ const (
 	listedScoreLimit = 16
 	// A profile raises the allowance of a task that has used minBackingUseCount of its files.
 	minBackingUseCount = 128
+	// Tasks often read other tiles than their profile's. It gets initialTileWindow of those, and more as the task reads them.
+	initialTileWindow = 3 << 20
 )
 
 // ListedFile is a file that a load profile expects a task to use.
@@ -29,15 +33,23 @@ type ListedFile struct {
 type listState struct {
 	// pendingFiles have data that has not been proposed, in the expected order.
 	pendingFiles []pendingFile
+	// pendingTiles are the listed ranges that do not begin a file, of which proposedTileBytes have left it and usedTileBytes were read.
+	pendingTiles                     []pendingTiles
+	proposedTileBytes, usedTileBytes int64
 	// partialFiles have only their listed ranges proposed.
 	partialFiles      []*file
 	unlistedReadCount int
 	// listedScore rises with each used file that was confirmed, and falls with any other.
 	listedScore    int
 	listedUseCount int
-	// listedWholeBytes is the size of the confirmed files that were read whole.
-	listedWholeBytes int64
-	isInCrowd        bool
+	// expectedBytes is what the profile's tasks have read.
+	expectedBytes int64
+	isInCrowd     bool
+}
+
+type pendingTiles struct {
+	*file
+	ranges []Range
 }
 
 type pendingFile struct {
@@ -49,6 +61,11 @@ type pendingFile struct {
 func (p *Predictor) GetRoom(key TaskKey) (room int64) {
 	p.updateTask(key, func(t *task) { room = t.getRoom(confidenceHigh) })
 	return room
+}
+
+// RecordProfile records that a task begins to follow a profile whose earlier tasks have read about expectedBytes.
+func (p *Predictor) RecordProfile(key TaskKey, expectedBytes int64) {
+	p.updateTask(key, func(t *task) { t.earlierBytes, t.expectedBytes = t.earnedBytes, max(t.expectedBytes, expectedBytes) })
 }
 
 // RecordCrowd records that many tasks load the same directory at once. They get blocks from each other, which takes longer
@@ -63,7 +80,7 @@ func (t *task) updateBacking() {
 	case t.isInCrowd && t.wholeLargeFileCount >= minScatteredFileCount && !t.hasScatteredClass():
 		t.backedBytes = denseDivisor * maxBackedAllowance
 	case t.listedUseCount >= minBackingUseCount && t.isFollowingProfile():
-		t.backedBytes = t.listedWholeBytes
+		t.backedBytes = t.expectedBytes
 	}
 }
 
@@ -73,12 +90,13 @@ func (t *task) isFollowingProfile() bool { return 2*t.listedScore > listedScoreL
 func (p *Predictor) ListFiles(key TaskKey, files []ListedFile) {
 	var proposals []proposal
 	t := p.updateTask(key, func(t *task) {
+		t.tickUseCount += minActiveUseCount // A load is running, however slowly.
 		for _, listed := range files {
 			if !t.isFull() {
 				proposals = t.listFile(proposals, listed)
 			}
 		}
-		if len(t.pendingFiles) > 0 || t.unlistedReadCount >= minUnlistedReadCount {
+		if proposals = t.proposeTiles(proposals); len(t.pendingFiles)+len(t.pendingTiles) > 0 || t.unlistedReadCount >= minUnlistedReadCount {
 			t.planSignal.Notify()
 		}
 	})
@@ -87,9 +105,6 @@ func (p *Predictor) ListFiles(key TaskKey, files []ListedFile) {
 
 func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {
 	f := t.findFile(listed.Node.Identity, nil, listed.Name)
-	if listed.IsConfirmed && listed.IsWhole && !f.isListed {
-		t.listedWholeBytes += listed.Node.Root.Content.Size
-	}
 	if f.isListed = f.isListed || listed.IsConfirmed; f.readBytes > 0 {
 		return proposals
 	}
@@ -98,10 +113,16 @@ func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {
 	if f.class = t.findClass(f); !f.hasDataBlocks() {
 		return proposals
 	}
+	var tiles []Range
 	for _, r := range listed.Ranges {
-		if r = newRange(r.Offset, min(r.getEnd(), f.getSize())); r.Length > 0 {
+		if r = newRange(r.Offset, min(r.getEnd(), f.getSize())); r.Length > 0 && r.Offset == 0 {
 			proposals = t.proposeRange(proposals, f, r, 0, Range{})
+		} else if r.Length > 0 {
+			tiles = append(tiles, r)
 		}
+	}
+	if len(tiles) > 0 && len(t.pendingTiles) < maxNodeCount {
+		t.pendingTiles = append(t.pendingTiles, pendingTiles{f, tiles})
 	}
 	switch {
 	case len(t.pendingFiles)+len(t.partialFiles) >= maxNodeCount:
@@ -109,6 +130,19 @@ func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {
 		t.pendingFiles = append(t.pendingFiles, pendingFile{f, listed.IsWhole})
 	case f.unread.countCovered(Range{0, f.getSize()}) < f.getSize():
 		t.partialFiles = append(t.partialFiles, f)
+	}
+	return proposals
+}
+
+// proposeTiles appends the next of pendingTiles, as far as the earlier ones have been read.
+func (t *task) proposeTiles(proposals []proposal) []proposal {
+	for ; len(t.pendingTiles) > 0 && 2*t.proposedTileBytes < 2*initialTileWindow+3*t.usedTileBytes && t.getRoom(confidenceHigh) > 0; t.pendingTiles = t.pendingTiles[1:] {
+		if next := t.pendingTiles[0]; next.readBytes == 0 && !next.isProposedWhole {
+			next.hasListedTiles = true
+			for _, r := range next.ranges {
+				proposals, t.proposedTileBytes = t.proposeRange(proposals, next.file, r, 0, Range{}), t.proposedTileBytes+r.Length
+			}
+		}
 	}
 	return proposals
 }
@@ -122,21 +156,26 @@ func (t *task) recordListedUse(f *file) {
 }
 
 func (t *task) recordUnlistedRead() {
-	if t.unlistedReadCount++; t.unlistedReadCount >= minUnlistedReadCount && len(t.partialFiles) > 0 {
+	if t.unlistedReadCount++; t.unlistedReadCount >= minUnlistedReadCount && len(t.partialFiles) > 0 && t.resumeBytes == 0 {
 		t.planSignal.Notify()
 	}
 }
 
 // planListedFiles proposes the data of pendingFiles, and that of partialFiles once their ranges have proved to vary.
 func (p *plan) planListedFiles() {
+	p.proposals = p.proposeTiles(p.proposals)
+	p.isIncomplete = len(p.pendingTiles) > 0
+	if p.unlistedReadCount >= minUnlistedReadCount {
+		p.partialFiles = slices.DeleteFunc(p.partialFiles, func(f *file) bool { return f.readBytes > 0 || f.isProposedWhole })
+		for _, f := range p.partialFiles[:min(len(p.partialFiles), maxVisitCount)] {
+			if p.visitCount++; !p.proposeData(f, confidenceMedium) {
+				break
+			}
+		}
+	}
 	for ; len(p.pendingFiles) > 0; p.pendingFiles = p.pendingFiles[1:] {
 		next := p.pendingFiles[0]
 		if next.isWhole && !p.proposeStart(next.file, next.getSize(), confidenceHigh) || !next.isWhole && !p.proposeData(next.file, confidenceHigh) {
-			return
-		}
-	}
-	for ; p.unlistedReadCount >= minUnlistedReadCount && len(p.partialFiles) > 0; p.partialFiles = p.partialFiles[1:] {
-		if !p.proposeData(p.partialFiles[0], confidenceMedium) {
 			return
 		}
 	}

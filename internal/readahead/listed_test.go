@@ -38,3 +38,21 @@ func TestCachedFilesOfAProfileLeaveRoomForNewOnes(t *testing.T) {
 		require.EqualValues(t, 4*4*miB, f.unreadBytes)
 	})
 }
+
+func TestListedTilesAreProposedAsLongAsTheyAreRead(t *testing.T) {
+	for _, shift := range []int64{0, miB} {
+		t.Run(fmt.Sprint("shift=", shift), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				files, tile := f.addFiles("/textures", ".tx", 200, 8*miB), Range{4 * miB, 64 * kiB}
+				var listed []ListedFile
+				for _, n := range files {
+					n.isLeased, listed = true, append(listed, ListedFile{Name: path.Base(n.path), Node: n.Node, Ranges: []Range{tile}, IsConfirmed: true})
+				}
+				f.predictor.ListFiles(f.caller.TaskKey, listed)
+				f.visitFiles(files, 1, func(_ Caller, n *fakeNode) { f.readRange(n, tile.Offset+shift, tile.Length) })
+				require.LessOrEqual(t, f.unreadBytes, int64(initialTileWindow))
+				require.Equal(t, shift == 0, f.missedBytes == 0)
+			})
+		})
+	}
+}

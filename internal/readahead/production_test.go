@@ -2,6 +2,9 @@ package readahead
 
 import (
 	"fmt"
+	"math"
+	"path"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,11 +21,11 @@ func (f *fixture) addProductionShot(directory, layout string) productionShot {
 	addKind := func(kind string, fileCount int, minSize, maxSize int64) (files []*fakeNode) {
 		for index := range fileCount {
 			filePath := fmt.Sprintf("%s/%04d.%s", fmt.Sprintf(layout, directory, kind, index*40/fileCount), index, kind)
-			files = append(files, f.addFile(filePath, minSize+f.random.Int64N(maxSize-minSize)))
+			files = append(files, f.addFile(filePath, int64(float64(minSize)*math.Pow(float64(maxSize)/float64(minSize), f.random.Float64()))))
 		}
 		return files
 	}
-	return productionShot{addKind("usda", 1000, 4*kiB, 32*kiB), addKind("tx", 250, 100*kiB, 4*miB), addKind("abc", 40, miB, 24*miB)}
+	return productionShot{addKind("usda", 1000, 4*kiB, 32*kiB), addKind("tx", 250, 128*kiB, 8*miB), addKind("abc", 20, 8*miB, 64*miB)}
 }
 
 func (f *fixture) readTiles(files []*fakeNode, threadCount int) {
@@ -86,4 +89,42 @@ func TestShotThatIsReadSparsely(t *testing.T) {
 		f.readFilesOnThreads(f.shuffleFiles(shot.caches)[:len(shot.caches)/4], threadCount)
 		f.requireShares(0.3, 0.3)
 	})
+}
+
+// Each read that was not proposed is a round trip on which the next depends.
+func TestDependentReadsOfASparseTask(t *testing.T) {
+	for name, c := range map[string]struct {
+		expectedBytes  int64
+		maxMissedCount int
+	}{"without a profile": {0, 1500}, "with a profile": {180 * miB, 1100}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				shot := f.addProductionShot("/shot", shotLayouts["by kind"])
+				if c.expectedBytes > 0 {
+					f.predictor.RecordProfile(f.caller.TaskKey, c.expectedBytes)
+					f.listFilesWithOtherTiles(slices.Concat(shot.layers, shot.textures))
+				}
+				f.readFilesOnThreads(shot.layers, 4)
+				f.missedReadCount = 0
+				f.readTiles(shot.textures, 4)
+				t.Logf("%d of %d reads were missed", f.missedReadCount, 9*len(shot.textures))
+				assert.Less(t, f.missedReadCount, c.maxMissedCount)
+				f.readFilesOnThreads(shot.caches[:len(shot.caches)/4], 4)
+				f.requireShares(maxWastedShare, 0.25)
+			})
+		})
+	}
+}
+
+// listFilesWithOtherTiles stands for the profile of one task that has read the start and random tiles of each file.
+func (f *fixture) listFilesWithOtherTiles(files []*fakeNode) {
+	var listed []ListedFile
+	for _, n := range files {
+		ranges := []Range{{0, 32 * kiB}}
+		for range 8 {
+			ranges = append(ranges, Range{f.random.Int64N(n.getSize()/pageLength) * pageLength, 20 * kiB})
+		}
+		n.isLeased, listed = true, append(listed, ListedFile{Name: path.Base(n.path), Node: n.Node, Ranges: MergeRanges(ranges), IsConfirmed: true})
+	}
+	f.predictor.ListFiles(f.caller.TaskKey, listed)
 }

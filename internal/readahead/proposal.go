@@ -48,6 +48,9 @@ func (t *task) refundLocal(f *file, local Range) {
 		return
 	}
 	byteCount := f.unread.removeRange(local)
+	if local.Offset > 0 && f.hasListedTiles && !f.isProposedWhole {
+		t.proposedTileBytes -= byteCount
+	}
 	if f.hasLocalRanges = true; f.isFound {
 		t.refundCharge(&f.dataCharge, byteCount, byteCount)
 	} else {

@@ -118,10 +118,12 @@ func (t *task) recordRead(threadID uint32, f *file, requested Range) (proposals 
 
 	var expectedEnd int64
 	if isFirstRead || f.head == s && len(f.streams) == 1 {
-		length, tiledLength := t.predictLength(f)
-		if isFirstRead && tiledLength > 0 && t.getRoom(confidenceLow) >= tiledLength {
-			return t.proposeRange(nil, f, Range{0, tiledLength}, 0, requested)
+		if isFirstRead && (f.isProposedWhole || t.mayFetchForTiles(f) && getWastedTileBytes(f) <= t.maxWastedTileBytes && t.getRoom(t.getTileLevel()) >= f.getSize()) &&
+			f.class.getPattern().prefixLength != wholeLength && f.getSize() <= nearWindow {
+			f.isProposedWhole, s.nearEnd = true, f.getSize()
+			return t.proposeRange(nil, f, Range{0, f.getSize()}, 0, requested)
 		}
+		length := t.predictLength(f)
 		if !f.class.getPattern().isKnown && f.getSize() <= version.BlockSize {
 			length = f.getSize()
 		}
@@ -155,6 +157,9 @@ func (t *task) accountRead(f *file, requested Range, isDense bool) {
 		hitBytes = f.unread.removeRange(requested)
 	}
 	t.refundCharge(&f.dataCharge, hitBytes, hitBytes)
+	if requested.Offset > 0 && f.hasListedTiles && !f.isProposedWhole {
+		t.usedTileBytes += hitBytes
+	}
 	if t.metrics.usedBytes.Add(float64(hitBytes)); hitBytes == 0 && !f.hasLocalRanges {
 		if t.metrics.missedReads.Inc(); f.isListed {
 			t.recordUnlistedRead()

@@ -39,6 +39,7 @@ type task struct {
 	mu sync.Mutex
 	budget
 	idleTickCount, quietTickCount int
+	planCount                     int
 	// tickUseCount and tickReadBytes count since the last tick.
 	tickUseCount  int
 	tickReadBytes int64
@@ -99,7 +100,10 @@ type file struct {
 	localBytes     int64
 	hasLocalRanges bool
 	// proposedLength is the part of its start that the planner has proposed.
-	proposedLength int64
+	proposedLength                  int64
+	isProposedWhole, hasListedTiles bool
+	// lastPlan is the planCount of the last pass that has it among its tiledFiles.
+	lastPlan int
 }
 
 func (f *file) getSize() int64 { return f.node.Root.Content.Size }
@@ -127,6 +131,8 @@ type directoryUse struct {
 	burstTime  time.Time
 	// largestChildUseCount is the highest useCount of the enteredChildCount subdirectories that the task has entered.
 	largestChildUseCount, enteredChildCount int
+	// enteredNames are the last two of those.
+	enteredNames [2]string
 	// isListedByTask is set once the task has listed it, and wasPredicted if it was loaded before the task entered it.
 	isListedByTask, wasPredicted bool
 }
@@ -234,6 +240,7 @@ func (t *task) markEntered(d *directory) {
 	d.enterTime, d.wasPredicted = time.Now(), d.isRequested && !d.isFound
 	if t.markFound(&d.item); d.parent != nil {
 		d.parent.enteredChildCount++
+		d.parent.enteredNames = [2]string{d.parent.enteredNames[1], d.name}
 	}
 	d.countUse(0)
 }
@@ -444,6 +451,7 @@ func (t *task) agePredictions() bool {
 		t.quietTickCount = 0
 	} else if t.quietTickCount%maxQuietTickCount == 0 {
 		t.restartWalk()
+		t.beginLoad()
 	}
 	t.idleTickCount, t.tickUseCount, t.tickReadBytes = t.idleTickCount+1, 0, 0
 	return t.idleTickCount <= maxIdleTickCount

@@ -24,6 +24,8 @@ const (
 	minUsesForAnySuffix = 16
 	// sharedDivisor keeps a few files outside a shot from extending the walk to the shots beside it.
 	sharedDivisor = 4
+	// A task that has entered half of the subdirectories of one directory, or manyChildCount, is expected to use all.
+	manyChildCount = 8
 	// unloadedDirectoryWeight is the number of files that a directory is assumed to have until it is listed.
 	unloadedDirectoryWeight = 8
 	// A pass that was out of room is repeated once a resumeDivisor-th of the allowance has been refunded.
@@ -46,11 +48,15 @@ type walkState struct {
 	refreshTime      time.Time
 	// missPosition, if not nil, is a directory in which the task has waited, and which no pass has completed since.
 	missPosition *directory
+	// maxWastedTileBytes is the most that the last pass had room to waste on one file of tiles.
+	maxWastedTileBytes int64
 	// recentHosts have recently changed directories whose files the task uses.
 	recentHosts map[string]bool
 }
 
-func newWalkState() walkState { return walkState{recentHosts: map[string]bool{}} }
+func newWalkState() walkState {
+	return walkState{recentHosts: map[string]bool{}, maxWastedTileBytes: wholeLength}
+}
 
 // restartWalk forgets which directories the task has used, so that its next load does not look like a part of the last.
 func (t *task) restartWalk() {
@@ -108,9 +114,10 @@ func (t *task) isRecentSuffix(suffix string) bool {
 // plan is one pass of the planner.
 type plan struct {
 	*task
-	loads     []*item
-	listings  []*directory
-	proposals []proposal
+	loads      []*item
+	listings   []*directory
+	tiledFiles []*file
+	proposals  []proposal
 
 	// isOutOfRoom ends the pass. isIncomplete is set if it has left out anything for lack of room.
 	isOutOfRoom, isIncomplete bool
@@ -127,13 +134,15 @@ type plan struct {
 	level                  confidence
 	// top is the directory whose subtree is being visited.
 	top *directory
+	// isLikely is set if the task will probably use the files of the subdirectories of top that it has not entered.
+	isLikely bool
 }
 
 // runPlanner makes one pass, and returns the time for which the planner should rest.
 func (t *task) runPlanner() time.Duration {
 	t.mu.Lock()
 	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass(), maxVisitCount: maxVisitCount}
-	t.hasNewMiss = false
+	t.hasNewMiss, t.planCount = false, t.planCount+1
 	t.updateBacking()
 	p.planListedFiles()
 	if t.hasOutdatedFiles && time.Since(t.refreshTime) >= refreshInterval {
@@ -142,6 +151,7 @@ func (t *task) runPlanner() time.Duration {
 	if t.position != nil && (p.isRefresh || t.mayWalk()) {
 		p.planWalk()
 	}
+	p.planTiledFiles()
 	if !p.isIncomplete {
 		t.resumeBytes = 0
 	} else if !p.awaitsRoom {
@@ -176,7 +186,7 @@ func (t *task) mayWalk() bool {
 }
 
 func (p *plan) planWalk() {
-	p.isOutOfRoom = false
+	p.isOutOfRoom, p.visitCount = false, 0
 	top := p.sweepOutward(nil)
 	if visitCount := p.visitCount; !p.isOutOfRoom && p.usedFileCount > 0 {
 		p.isSecondSweep, p.visitCount = true, 0
@@ -222,6 +232,18 @@ func (d *directory) hasManyUsedSiblings() bool {
 	return d.parent != nil && d.parent.enteredChildCount > sharedDivisor
 }
 
+func (d *directory) findEntry(name string) int {
+	index, _ := slices.BinarySearchFunc(d.entries, name, func(entry version.Entry, name string) int { return strings.Compare(entry.Name, name) })
+	return index
+}
+
+// isUsedThroughout reports a task that goes through the subdirectories of d in order, or has entered many of them. One that
+// picks a few assets from a library does neither.
+func (d *directory) isUsedThroughout() bool {
+	step := d.findEntry(d.enteredNames[1]) - d.findEntry(d.enteredNames[0])
+	return d.isListedByTask || d.enteredChildCount > 1 && max(step, -step) == 1 || 2*d.enteredChildCount >= min(int(d.node.Root.LinkCount)-2, 2*manyChildCount)
+}
+
 // isSharedWith reports whether a good part of the task's uses below d are outside a subdirectory with insideCount.
 func (d *directory) isSharedWith(insideCount int) bool {
 	outsideCount := d.useCount - 1 - insideCount
@@ -241,8 +263,11 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 		p.unusedCount += unloadedDirectoryWeight
 		return
 	}
-	start, _ := slices.BinarySearchFunc(d.entries, d.lastName, func(entry version.Entry, name string) int { return strings.Compare(entry.Name, name) })
-	if p.usedFileCount > 0 {
+	if d == p.top {
+		p.isLikely = d.isUsedThroughout() || p.isDense()
+	}
+	start := d.findEntry(d.lastName)
+	if p.usedFileCount > 0 && (d == p.top || p.isLikely || !d.enterTime.IsZero()) {
 		p.visitEntries(d, start, func(entry version.Entry) {
 			if entry.Kind != version.KindDirectory {
 				p.visitFile(d, entry)
@@ -307,10 +332,10 @@ func (p *plan) proposeData(f *file, level confidence) bool {
 	if f.class == nil {
 		f.class = p.findClass(f)
 	}
-	length, tiledLength := p.predictLength(f)
-	if tiledLength > 0 && p.getRoom(confidenceLow) >= tiledLength {
-		length = tiledLength
+	if !f.isProposedWhole && f.lastPlan != p.planCount && p.mayFetchForTiles(f) {
+		f.lastPlan, p.tiledFiles = p.planCount, append(p.tiledFiles, f)
 	}
+	length := p.predictLength(f)
 	if length > minSequentialBytes && p.isScattered {
 		length = min(length, f.proposedLength+roundDownToBlock(minClassWindow+2*f.class.openedBytes-f.class.unopenedBytes))
 	}
@@ -328,6 +353,7 @@ func (p *plan) proposeStart(f *file, length int64, level confidence) bool {
 	}
 	if end > f.proposedLength {
 		p.proposals = p.proposeRange(p.proposals, f, newRange(f.proposedLength, end), p.getAheadBytes(), Range{})
+		f.isProposedWhole = end == f.getSize()
 		f.proposedLength, f.class.unopenedBytes = end, f.class.unopenedBytes+end-f.proposedLength
 	}
 	return f.proposedLength >= length

@@ -85,6 +85,7 @@ func TestCrowdOrProfileRaisesTheFirstWindow(t *testing.T) {
 		},
 		"profile": func(f *fixture, shot productionShot) []*fakeNode {
 			f.listFiles(slices.Concat(shot.layers[:500], shot.textures))
+			f.predictor.RecordProfile(f.caller.TaskKey, 1000*miB)
 			return shot.layers[:400]
 		},
 		"none": func(_ *fixture, shot productionShot) []*fakeNode {
@@ -318,5 +319,21 @@ func TestLaterLoadOfOneProcessDoesNotExtendTheWalkToSiblingShots(t *testing.T) {
 		}
 		f.readFiles(second)
 		require.Zero(t, countPreloaded(third))
+	})
+}
+
+func TestFewAssetsOfALibraryLoadNoFilesOfOthers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var used, unused []*fakeNode
+		for asset := range 20 {
+			if files := f.addFiles(fmt.Sprintf("/library/%02d/v1", asset), ".usda", 10, 20*kiB); asset%5 == 0 {
+				used = append(used, files...)
+			} else {
+				unused = append(unused, files...)
+			}
+		}
+		f.readFiles(used)
+		require.Zero(t, countPreloaded(unused))
+		require.Less(t, f.missedCount, 20)
 	})
 }

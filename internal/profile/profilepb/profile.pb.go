@@ -237,6 +237,7 @@ type ExchangeResponse struct {
 	IsEstablished     bool                   `protobuf:"varint,4,opt,name=is_established,json=isEstablished,proto3" json:"is_established,omitempty"`               // a task has reported, so the profile no longer grows live
 	LeaderAccessCount uint32                 `protobuf:"varint,5,opt,name=leader_access_count,json=leaderAccessCount,proto3" json:"leader_access_count,omitempty"` // the progress of the running task that is furthest ahead
 	ReaderCount       uint32                 `protobuf:"varint,6,opt,name=reader_count,json=readerCount,proto3" json:"reader_count,omitempty"`                     // the tasks that have begun to follow the profile in the last seconds
+	ReadBytes         uint64                 `protobuf:"varint,7,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`                           // the mean of the last reports
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -313,13 +314,21 @@ func (x *ExchangeResponse) GetReaderCount() uint32 {
 	return 0
 }
 
+func (x *ExchangeResponse) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
 // ReportRequest has every access of a task that has ended.
 type ReportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Route    *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	Accesses []*Access              `protobuf:"bytes,2,rep,name=accesses,proto3" json:"accesses,omitempty"`
 	// is_complete states that no kernel cache hid a lookup, so a name that is not listed was not used.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete    bool   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	ReadBytes     uint64 `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"` // what the task has read of the listed files
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +382,13 @@ func (x *ReportRequest) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *ReportRequest) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
 }
 
 type ReportResponse struct {
@@ -430,19 +446,23 @@ const file_internal_profile_profilepb_profile_proto_rawDesc = "" +
 	"\x05route\x18\x01 \x01(\v2\x15.pumalo.profile.RouteR\x05route\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x124\n" +
 	"\tadditions\x18\x03 \x03(\v2\x16.pumalo.profile.AccessR\tadditions\x12!\n" +
-	"\faccess_count\x18\x04 \x01(\rR\vaccessCount\"\x80\x02\n" +
+	"\faccess_count\x18\x04 \x01(\rR\vaccessCount\"\x9f\x02\n" +
 	"\x10ExchangeResponse\x122\n" +
 	"\baccesses\x18\x01 \x03(\v2\x16.pumalo.profile.AccessR\baccesses\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12%\n" +
 	"\x0eis_established\x18\x04 \x01(\bR\risEstablished\x12.\n" +
 	"\x13leader_access_count\x18\x05 \x01(\rR\x11leaderAccessCount\x12!\n" +
-	"\freader_count\x18\x06 \x01(\rR\vreaderCount\"\x91\x01\n" +
+	"\freader_count\x18\x06 \x01(\rR\vreaderCount\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\a \x01(\x04R\treadBytes\"\xb0\x01\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.pumalo.profile.RouteR\x05route\x122\n" +
 	"\baccesses\x18\x02 \x03(\v2\x16.pumalo.profile.AccessR\baccesses\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\x10\n" +
+	"isComplete\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x04 \x01(\x04R\treadBytes\"\x10\n" +
 	"\x0eReportResponseB5Z3github.com/pumalo/pumalo/internal/profile/profilepbb\x06proto3"
 
 var (
