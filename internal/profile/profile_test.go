@@ -203,6 +203,18 @@ func TestNamesInADirectoryThatATaskWritesAreNotListed(t *testing.T) {
 	})
 }
 
+func TestTaskThatReadsNothingLeavesNoProfile(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", shotFileCount)
+		for _, path := range paths {
+			f.recorders[1].RecordLookup(1, 0, path, tree.Node{Identity: id.NewIdentity(), Root: &version.Root{Kind: version.KindFile}})
+		}
+		time.Sleep(reportDelay)
+		f.load(2, paths[:10], 10*roundTrip)
+		require.Empty(t, f.listPrefetchedFiles(2))
+	})
+}
+
 func TestScansChangeNoProfileAndCreateNone(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		paths, otherPaths := f.createFiles("shot", shotFileCount), f.createFiles("other", shotFileCount)
@@ -225,7 +237,9 @@ func TestProfileFollowsAReplacedDirectory(t *testing.T) {
 		_, err := f.Namespaces[0].Rename(t.Context(), superuser, namespace.Entry{Directory: id.RootIdentity, Name: "shot"}, namespace.Entry{Directory: id.RootIdentity, Name: "old"}, namespace.RenameReplace)
 		require.NoError(t, err)
 		f.contents["/unused"] = nil // changes the seed of the content
-		return f.runTask(2, f.createFiles("shot", shotFileCount))
+		paths := f.createFiles("shot", shotFileCount)
+		time.Sleep(time.Second) // The ring grants no lease on a directory while it is busy.
+		return f.runTask(2, paths)
 	})
 }
 

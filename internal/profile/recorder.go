@@ -27,9 +27,11 @@ const (
 	// queriesPerSession bounds the directories for which a trace asks, at first and after each new session.
 	queriesPerSession = 12
 
-	// A task is a scan while it has looked up minScannedFileCount files larger than maxHeaderBytes, and read beyond that in none.
+	// A task is a scan while it has read nothing, or has looked up minScannedFileCount files larger than maxHeaderBytes, and read beyond that in none.
 	minScannedFileCount = 4
 	maxHeaderBytes      = 128 << 10
+	// maxUnreadAccessCount bounds the trace of a task that has read nothing.
+	maxUnreadAccessCount = 8192
 )
 
 // RecorderConfig describes the mount whose accesses a Recorder sees.
@@ -73,10 +75,14 @@ type trace struct {
 	// largeFileCount files are larger than maxHeaderBytes.
 	largeFileCount    int
 	hasReadPastHeader bool
+	// hasRead is set from the start in a pinned tree, whose filler hides reads.
+	hasRead bool
 }
 
 // isScan reports a task such as find, du or file. Its votes would remove the ranges of right profiles, and add other shots to them.
-func (t *trace) isScan() bool { return t.largeFileCount >= minScannedFileCount && !t.hasReadPastHeader }
+func (t *trace) isScan() bool {
+	return !t.hasRead || t.largeFileCount >= minScannedFileCount && !t.hasReadPastHeader
+}
 
 // isOutput reports a directory that the task writes to, or a name in one that it has not read. Later tasks must not lease those.
 func (t *trace) isOutput(access *tracedAccess) bool {
@@ -114,6 +120,10 @@ func (r *Recorder) RecordLookup(taskID, groupID uint32, path string, node tree.N
 	defer r.mu.Unlock()
 	t := r.findTraceLocked(taskID, groupID)
 	if t == nil || t.byPath[path] != nil || len(t.accesses) >= maxAccessCount || len(path) > maxPathLength {
+		return
+	}
+	if !t.hasRead && len(t.accesses) >= maxUnreadAccessCount {
+		t.lastNewTime = time.Now()
 		return
 	}
 	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}, trace: t}
@@ -155,7 +165,7 @@ func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
 		return
 	}
 	t := access.trace
-	t.hasReadPastHeader = t.hasReadPastHeader || offset+length > maxHeaderBytes
+	t.hasRead, t.hasReadPastHeader = true, t.hasReadPastHeader || offset+length > maxHeaderBytes
 	if access.readBytes += max(min(length, access.size-offset), 0); access.size > minWholeFileSize {
 		t.lastNewTime = time.Now() // A large file may take longer than traceIdleTimeout.
 	}
@@ -189,7 +199,7 @@ func (r *Recorder) findTraceLocked(taskID, groupID uint32) *trace {
 		}
 		t = &trace{
 			groupID: groupID, byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{},
-			writtenDirectories: map[string]bool{}, queryBudget: queriesPerSession,
+			writtenDirectories: map[string]bool{}, queryBudget: queriesPerSession, hasRead: r.GetIndex != nil,
 		}
 		r.traces[taskID] = t
 	}
