@@ -16,16 +16,20 @@ change. A transaction lists its classes, and the leader revokes only those.
 |---|---|---|
 | Unit at the leader | A table entry for each class; or one for each holder, with a bitmap | The bitmap, of 512 bytes. A reader of 4,000 names would otherwise take thousands of entries, and as many reads |
 | Number of classes | 64; 4,096; the whole hash | 4,096. A reader of one name in a directory that gets 100 new names a second loses its lease every 41 s, against 0.6 s with 64 |
-| Which classes | All at once; or those that were looked up | Those looked up, and all after 32. With all, each of 500 readers of an ancestor would be called for every change. With only the former, the first pass costs a read for each name |
+| Which classes | All at once; or those that were looked up | Those looked up, and all after 4 misses in quick succession. With all, each of 500 readers of an ancestor would be called for every change. With only the former, the first pass costs a read for each name |
 | A holder of all classes that has moved on | Keep revoking; or drop it | After 16 revocations without a request it loses all. Above 500-1,000 changed names a second no class is granted |
 | When parts are granted | Always; or when the pointer is refused | When it is refused. A quiet directory costs no memory, and the kernel keeps its attributes |
-| When the pointer is refused | After 8 revocation rounds in each second, as before; or for as long as changes are under 125 ms apart | Both. The 8 rounds made a batcher wait for its slowest reader 8 times a second. A published shot is leased whole 125 ms after its last change |
+| When the pointer is refused | After 8 revocation rounds in each second, as before; or after 4 rounds, for as long as changes are under 125 ms apart | Both. The 8 rounds made a batcher wait for its slowest reader 8 times a second |
 | Return to the whole lease | A timer; or with the renewal | The renewal names the directories in use, which adds no message |
 | What counts as a permission | A list of fields; or everything but a list | Everything but what a change of entries sets, so that a new field such as an ACL is covered unless someone decides otherwise |
 | A committer's own lease | Revoke it; or let it track it | It suspends the classes in flight, and then requires a version at least as new as its commit |
 | Lookups by a contended directory's writers | Lease the class; or ask as before | As before. A writer looks up the name that it is about to change, so the batcher would wait for a revocation at every writer |
 
 The rejected options were reasoned about, not built.
+
+**A wrong guess:** the first version called a directory busy after 8 quick changes, whether or not anyone read it. A load that started within 125 ms of
+a publish then got no whole lease, and a test of profiles went from under 50 ms to 106 on the fake clock. With lookups under parts it took 88 ms when all classes were
+requested after 32 misses, and 72 after 4. Counting only the changes that revoke a lease removed the cause. The measurements below are of that first version.
 
 **No format level.** Only the leader reads the lists. An older writer sends none, which revokes every part. An older leader and a standby grant
 no parts, and a new term or grantor ends the session with them. On a local cluster that was upgraded from 62e90e5 in steps (two of four mounts,

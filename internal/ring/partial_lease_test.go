@@ -27,6 +27,7 @@ func runWithPartHolder(t *testing.T, test func(*partHolder)) {
 		h := &partHolder{holder: whole}
 		for range 10 {
 			h.changeClass(h.client, otherClass)
+			h.requireCurrent(false)
 		}
 		require.False(h.t, h.readClasses(readClass))
 		require.True(h.t, h.readClasses(readClass))
@@ -123,7 +124,7 @@ func TestReaderOfManyClassesGetsAllAndFewRevocations(t *testing.T) {
 				missCount++
 			}
 		}
-		require.Less(h.t, missCount, 40)
+		require.Less(h.t, missCount, 10)
 		revocationCount := h.countRevocations()
 		for class := range pointer.NameClass(100) {
 			h.changeClass(h.client, class)
@@ -163,5 +164,16 @@ func TestOwnChangeSuspendsOnlyItsClasses(t *testing.T) {
 		require.Error(h.t, readWithoutRing(readClass))
 		h.Network.Heal()
 		commit.Wait()
+	})
+}
+
+func TestDirectoryThatNobodyReadDuringItsChangesIsLeasedWholeAtOnce(t *testing.T) {
+	runWithHolder(t, func(whole *holder) {
+		h := &partHolder{holder: whole}
+		for range 20 {
+			h.changeClass(h.client, otherClass)
+		}
+		h.requireCurrent(false)
+		h.requireCurrent(true)
 	})
 }

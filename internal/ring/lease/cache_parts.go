@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// A peer that has requested maxRequestedClasses classes of a directory requests all from then on.
-	maxRequestedClasses = 32
+	// A peer requests all classes of a directory once it has lacked more than maxRequestedClasses, each within
+	// maxRequestInterval of its last grant.
+	maxRequestedClasses = 4
+	maxRequestInterval  = time.Second
+	// maxListedClasses keeps a read of ringpb.MaxQueryIdentities directories within the size of a request.
+	maxListedClasses = 32
 	// maxPartAge is how long parts are used after their last grant, which keeps the version that they are read from recent.
 	maxPartAge = 10 * time.Second
 )
@@ -65,16 +69,19 @@ func (c *Cache) NewPartRequests(identities []id.Identity, reads []pointer.Partia
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, read := range reads {
-		request, requestedCount := &ringpb.PartRequest{IdentityIndex: uint32(read.Position)}, len(read.Classes)
+		request, requestedCount := &ringpb.PartRequest{IdentityIndex: uint32(read.Position)}, 0
 		if leased := c.findPartsLocked(identities[read.Position]); leased != nil && len(read.Classes) > 0 {
+			if c.clock()-leased.grantTime > maxRequestInterval {
+				leased.requestedCount = 0
+			}
 			for _, class := range read.Classes {
 				if !leased.classes.contains(class) {
 					leased.requestedCount++
 				}
 			}
-			requestedCount = max(requestedCount, leased.requestedCount)
+			requestedCount = leased.requestedCount
 		}
-		if request.HasAllClasses = requestedCount > maxRequestedClasses; !request.HasAllClasses {
+		if request.HasAllClasses = requestedCount > maxRequestedClasses || len(read.Classes) > maxListedClasses; !request.HasAllClasses {
 			request.Classes = ringpb.PackNameClasses(read.Classes)
 		}
 		requests = append(requests, request)

@@ -183,7 +183,8 @@ func (t *Table) revoke(batch *ringpb.Batch) (blockedKeys []blockedKey, hasSwaps 
 			revokeKey(holder, identity)
 			return true
 		})
-		if len(state.revocations) > previousCount {
+		hasRevokedPointer := len(state.revocations) > previousCount
+		if hasRevokedPointer {
 			t.revocationRounds[identity]++
 		}
 		t.revokePartsLocked(identity, changed.entryChange, batch.LeaseToken, revokeKey)
@@ -192,7 +193,7 @@ func (t *Table) revoke(batch *ringpb.Batch) (blockedKeys []blockedKey, hasSwaps 
 		}
 		if state.batchCount++; changed.entryChange != nil {
 			state.entryChanges = append(state.entryChanges, changed.entryChange)
-			t.recordEntryChangeLocked(identity, changed.entryChange, batch.LeaseToken, now)
+			t.recordEntryChangeLocked(identity, changed.entryChange, hasRevokedPointer, now)
 		}
 		t.changing[identity] = state
 		if hasSwaps = true; len(state.revocations) > 0 {

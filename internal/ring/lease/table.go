@@ -149,7 +149,7 @@ func (t *Table) addHolderLocked(identity id.Identity, holder *session) bool {
 	switch {
 	case isHeld:
 		return true
-	case t.revocationRounds[identity] >= maxRevocationRounds || holder.lateness.isRefused(identity) || t.isBusyLocked(identity, holder.token):
+	case t.revocationRounds[identity] >= maxRevocationRounds || holder.lateness.isRefused(identity) || t.isBusyLocked(identity):
 		return false
 	case numbers == nil && len(shard) >= maxIdentitiesPerShard:
 		t.isFull = true

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A directory is busy after minBusyChanges changes of its entries, each within maxBusyInterval of the last, and until
-	// that interval passes without one. Only the peer that has made them all then gets a lease on its pointer.
-	minBusyChanges  = 8
+	// A burst is a series of changes of a directory's entries, each within maxBusyInterval of the last. Once minBusyRounds of them
+	// have revoked its pointer, that is not leased until the burst ends. One that nobody reads, as in a publish, has no effect.
+	minBusyRounds   = 4
 	maxBusyInterval = 125 * time.Millisecond
 	// No class is leased while a directory's changeRate.classCount exceeds maxChangedClasses: 500 to 1,000 names a second.
 	maxChangedClasses = 1000
@@ -32,25 +32,25 @@ type partHolder struct {
 // changeRate describes the recent changes of a directory's entries.
 type changeRate struct {
 	lastTime   time.Time
-	burstCount int
-	soleToken  uint64 // of the peer that has made those burstCount changes; zero if there are several
-	classCount int    // halved by each Maintain
+	roundCount int // the changes of this burst that have revoked the pointer
+	classCount int // halved by each Maintain
 }
 
-func (t *Table) recordEntryChangeLocked(directory id.Identity, change *ringpb.EntryChange, token uint64, now time.Time) {
+func (t *Table) recordEntryChangeLocked(directory id.Identity, change *ringpb.EntryChange, hasRevokedPointer bool, now time.Time) {
 	rate := t.changeRates[directory]
 	if now.Sub(rate.lastTime) > maxBusyInterval {
-		rate.burstCount, rate.soleToken = 0, token
-	} else if rate.soleToken != token {
-		rate.soleToken = 0
+		rate.roundCount = 0
 	}
-	rate.lastTime, rate.burstCount, rate.classCount = now, rate.burstCount+1, rate.classCount+len(change.Classes)/ringpb.NameClassSize
+	if hasRevokedPointer {
+		rate.roundCount++
+	}
+	rate.lastTime, rate.classCount = now, rate.classCount+len(change.Classes)/ringpb.NameClassSize
 	t.changeRates[directory] = rate
 }
 
-func (t *Table) isBusyLocked(directory id.Identity, token uint64) bool {
+func (t *Table) isBusyLocked(directory id.Identity) bool {
 	rate := t.changeRates[directory]
-	return rate.burstCount >= minBusyChanges && rate.soleToken != token && time.Since(rate.lastTime) <= maxBusyInterval
+	return rate.roundCount >= minBusyRounds && time.Since(rate.lastTime) <= maxBusyInterval
 }
 
 // grantPartsLocked returns nil if it leases no part of directory.
