@@ -35,6 +35,8 @@ Maps do not draw from it, because a poll that runs once more would shift a fault
 
 The gain by itself: the unexplained failure appeared on 3 of about 1,900 seeds, replayed on the first try in a binary with added prints, and was fixed within minutes.
 
+The check: 656 tests of eight large packages printed the same fingerprints in two checkouts at different paths, one on 32 cores and one on 6, both beside other load.
+
 Not seeded: the timing of real processes, their keys and so their placement, and `/dev/urandom` in the scenarios' scripts, whose content decides nothing without the keys.
 
 A seed does not remove a thin margin. It moves the failure from CI to the developer's run of the same source.
@@ -54,3 +56,12 @@ These were not timed one by one, because the machine was never idle.
 
 The scenarios' 197 sleeps were read and kept. Nearly all are the length of a fault, a timer of the product, or the time in which something must *not* happen, and none failed in that run.
 The assertions on real time are promises of progress, so a longer wait for their condition would loosen them.
+
+## Failures of the work that landed beside this
+
+| Test | Found by | Cause |
+|---|---|---|
+| `TestPrefetchesAreBatchedAndJoined` | 6 of 20 seeds | The product: a small awaited response waited behind bulk ones at the serving rate |
+| `TestTrafficWithoutFaults` | One run | The test: a new assertion required a block from a neighbor, and seven peers form no crowd unless a fault forces one. `TestCrowdWithFaultyNeighbors` waits for such blocks |
+| `TestProfileFollowsAReplacedDirectory` | Every seed | Two changes together: its load began within 125 ms of the last create, when the directory still counts as busy and is leased in parts |
+| `TestBlockThatIsCorruptedInTransitIsRejected` | A sweep | The test: a reader now keeps to the holders that have answered, and never asked the two corrupt ones. The first two that it asks are now the corrupt ones |

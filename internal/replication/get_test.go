@@ -101,14 +101,26 @@ func TestBlockWithUnreachableHoldersIsUnavailableRatherThanNotFound(t *testing.T
 	})
 }
 
+// The first two holders that the reader asks corrupt all of their answers. It might never ask two given ones.
 func TestBlockThatIsCorruptedInTransitIsRejected(t *testing.T) {
-	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
-		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
-		for _, peer := range c.Peers[2:4] {
-			rpc.Handle(peer.Endpoint, replicationpb.FetchMethod, func(context.Context, *rpc.Caller, *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
-				return &replicationpb.FetchResponse{Results: []*replicationpb.FetchResult{{IsFound: true, Data: []byte("corrupt")}}}, nil
-			})
+	var mutex sync.Mutex
+	var corruptAddresses []string
+	corruptResponse := func(address string, response *replicationpb.FetchResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if len(corruptAddresses) < 2 && !slices.Contains(corruptAddresses, address) {
+			corruptAddresses = append(corruptAddresses, address)
 		}
+		if slices.Contains(corruptAddresses, address) {
+			response.Results = []*replicationpb.FetchResult{{IsFound: true, Data: []byte("corrupt")}}
+		}
+	}
+	runCluster(t, options{PeerCount: 6, Configure: func(index int, config *peerConfig) {
+		if index == 6 {
+			config.Replication.Transport = interceptingTransport{Transport: config.Replication.Transport, editResponse: corruptResponse}
+		}
+	}}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
 		reader := c.AddPeer()
 		for hash := range slices.Chunk(hashes, 1) {
 			requireReadable(t, reader, hash)

@@ -82,7 +82,7 @@ func (r fileReader) checkRange(t *testing.T, f testFile, offset, length int) tim
 type interceptingTransport struct {
 	rpc.Transport
 	editRequest  func(*replicationpb.FetchRequest)
-	editResponse func(*replicationpb.FetchResponse)
+	editResponse func(address string, response *replicationpb.FetchResponse)
 }
 
 func (i interceptingTransport) Call(ctx context.Context, address string, method *rpc.Method, request, response rpc.Message) error {
@@ -91,7 +91,7 @@ func (i interceptingTransport) Call(ctx context.Context, address string, method 
 	}
 	err := i.Transport.Call(ctx, address, method, request, response)
 	if method == replicationpb.FetchMethod && i.editResponse != nil && err == nil {
-		i.editResponse(response.(*replicationpb.FetchResponse))
+		i.editResponse(address, response.(*replicationpb.FetchResponse))
 	}
 	return err
 }
@@ -187,7 +187,7 @@ func TestHolderThatIgnoresLeafSetsAnswersWithWholeBlocks(t *testing.T) {
 
 func TestSliceThatIsCorruptedInTransitIsRejected(t *testing.T) {
 	var corruptField atomic.Pointer[func(*replicationpb.FetchResult)]
-	corruptOnce := func(response *replicationpb.FetchResponse) {
+	corruptOnce := func(_ string, response *replicationpb.FetchResponse) {
 		if corrupt := corruptField.Swap(nil); corrupt != nil {
 			(*corrupt)(response.Results[0])
 		}
