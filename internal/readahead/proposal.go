@@ -44,7 +44,7 @@ func (t *task) sendProposals(proposals []proposal) {
 // refundLocal cancels the charge for a range that this peer has already. The kernel may have it too, and then sends no read.
 // Until the task reaches the file, the range still counts toward the distance of later ones.
 func (t *task) refundLocal(f *file, local Range) {
-	if t.files[f.identity] != f {
+	if t.files[f.identity] != f { // The task has forgotten it, and it stays charged.
 		return
 	}
 	byteCount := f.unread.removeRange(local)

@@ -39,7 +39,7 @@ type task struct {
 	mu sync.Mutex
 	budget
 	idleTickCount, quietTickCount int
-	planCount                     int
+	planCount, forgetCount        int
 	// tickUseCount and tickReadBytes count since the last tick.
 	tickUseCount  int
 	tickReadBytes int64
@@ -153,6 +153,7 @@ func (t *task) forgetNodes() {
 	for _, d := range t.directories {
 		t.expireCharge(&d.rootCharge)
 	}
+	t.forgetCount++
 	t.files, t.directories, t.threads = map[id.Identity]*file{}, map[id.Identity]*directory{}, map[uint32]*thread{}
 	t.classes, t.suffixUses, t.walkState = map[classKey]*class{}, map[string]int{}, newWalkState()
 }
@@ -298,8 +299,9 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		if thread.foundFile, f.wasMissed = f, !isCached; f.isWritten {
 			return
 		}
-		t.hasOutdatedFiles = t.hasOutdatedFiles || f.isUsed && !isCached
-		if isNew := !f.isFound; isNew || !isCached {
+		isOutdated := f.isUsed && !isCached
+		t.hasOutdatedFiles = t.hasOutdatedFiles || isOutdated
+		if !f.isFound || !isCached && (!isOutdated || time.Since(t.refreshTime) >= refreshInterval) {
 			t.passLocalRanges(f)
 			t.markFound(&f.item)
 			t.moveWalk(&f.item, !isCached)

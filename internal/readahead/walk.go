@@ -1,6 +1,7 @@
 package readahead
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -13,10 +14,13 @@ import (
 // Files with a suffix that the task has used recently come first, because programs read one kind of file after another.
 const (
 	// maxVisitCount bounds the entries that one sweep examines.
-	maxVisitCount, maxNearVisitCount = 8192, 64
-	// A pass rests for minRestTime, and restTimePerVisit for each entry, so that planning takes a small part of a core.
-	minRestTime      = 200 * time.Microsecond
-	restTimePerVisit = time.Microsecond
+	maxVisitCount, maxNearVisitCount = 8192, visitsPerLock - 1
+	// The planner rests for minRestTime and restFactor times as long as its pass took, so that it takes a small part of a core.
+	minRestTime = 200 * time.Microsecond
+	maxRestTime = 20 * time.Millisecond
+	restFactor  = 8
+	// The task's calls wait for its lock during at most visitsPerLock visits.
+	visitsPerLock = 64
 
 	// A suffix is recent until recentUseCount files with others have been used.
 	recentUseCount = 64
@@ -63,7 +67,7 @@ func (t *task) restartWalk() {
 	for _, d := range t.directories {
 		d.directoryUse = directoryUse{}
 	}
-	t.walkState, t.listState = newWalkState(), listState{}
+	t.walkState, t.listState, t.wholeBytes, t.wholeLargeFileCount = newWalkState(), listState{}, 0, 0
 }
 
 // moveWalk records that the task has reached an entry. isMiss reports that it waits for that.
@@ -140,6 +144,7 @@ type plan struct {
 
 // runPlanner makes one pass, and returns the time for which the planner should rest.
 func (t *task) runPlanner() time.Duration {
+	startTime := time.Now()
 	t.mu.Lock()
 	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass(), maxVisitCount: maxVisitCount}
 	t.hasNewMiss, t.planCount = false, t.planCount+1
@@ -160,7 +165,7 @@ func (t *task) runPlanner() time.Duration {
 	p.startLoads()
 	t.mu.Unlock()
 	t.sendProposals(p.proposals)
-	return minRestTime + time.Duration(p.visitCount)*restTimePerVisit
+	return minRestTime + min(restFactor*time.Since(startTime), maxRestTime)
 }
 
 // planNearMiss makes a short pass over the files of the directory in which the task has waited last.
@@ -171,7 +176,7 @@ func (t *task) planNearMiss() {
 		p.top = d
 		p.visitDirectory(d, nil, false)
 		p.isSecondSweep, p.level, p.visitCount = true, confidenceMedium, 0
-		if p.visitDirectory(d, nil, false); !d.isLoading && !d.isListing && p.loadingCount == 0 {
+		if p.visitDirectory(d, nil, false); t.missPosition == d && !d.isLoading && !d.isListing && p.loadingCount == 0 {
 			t.missPosition = nil
 		}
 	}
@@ -187,17 +192,17 @@ func (t *task) mayWalk() bool {
 
 func (p *plan) planWalk() {
 	p.isOutOfRoom, p.visitCount = false, 0
-	top := p.sweepOutward(nil)
-	if visitCount := p.visitCount; !p.isOutOfRoom && p.usedFileCount > 0 {
+	start := p.position
+	top := p.sweepOutward(start, nil)
+	if !p.isOutOfRoom && p.usedFileCount > 0 {
 		p.isSecondSweep, p.visitCount = true, 0
-		p.sweepOutward(top)
-		p.visitCount += visitCount
+		p.sweepOutward(start, top)
 	}
 }
 
-// sweepOutward visits the task's directory, and then those above it up to top. If top is nil, it returns the last that qualifies.
-func (p *plan) sweepOutward(top *directory) *directory {
-	last, sharedCount := p.position, 0
+// sweepOutward visits start, and then those above it up to top. If top is nil, it returns the last that qualifies.
+func (p *plan) sweepOutward(start, top *directory) *directory {
+	last, sharedCount := start, 0
 	p.level, p.top = confidenceHigh, last
 	if p.isSecondSweep {
 		p.level = confidenceMedium
@@ -240,8 +245,11 @@ func (d *directory) findEntry(name string) int {
 // isUsedThroughout reports a task that goes through the subdirectories of d in order, or has entered many of them. One that
 // picks a few assets from a library does neither.
 func (d *directory) isUsedThroughout() bool {
+	if d.isListedByTask || d.usedFileCount < minActiveUseCount {
+		return d.isListedByTask
+	}
 	step := d.findEntry(d.enteredNames[1]) - d.findEntry(d.enteredNames[0])
-	return d.isListedByTask || d.enteredChildCount > 1 && max(step, -step) == 1 || 2*d.enteredChildCount >= min(int(d.node.Root.LinkCount)-2, 2*manyChildCount)
+	return d.enteredChildCount > 1 && max(step, -step) == 1 || 2*d.enteredChildCount >= min(int(d.node.Root.LinkCount)-2, 2*manyChildCount)
 }
 
 // isSharedWith reports whether a good part of the task's uses below d are outside a subdirectory with insideCount.
@@ -266,16 +274,15 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 	if d == p.top {
 		p.isLikely = d.isUsedThroughout() || p.isDense()
 	}
-	start := d.findEntry(d.lastName)
 	if p.usedFileCount > 0 && (d == p.top || p.isLikely || !d.enterTime.IsZero()) {
-		p.visitEntries(d, start, func(entry version.Entry) {
+		p.visitEntries(d, func(entry version.Entry) {
 			if entry.Kind != version.KindDirectory {
 				p.visitFile(d, entry)
 			}
 		})
 	}
 	if isRecursive && d.node.Root.LinkCount != 2 {
-		p.visitEntries(d, start, func(entry version.Entry) {
+		p.visitEntries(d, func(entry version.Entry) {
 			if entry.Kind == version.KindDirectory && (skipped == nil || entry.Identity != skipped.identity) {
 				if child := p.findDirectory(entry.Identity, d, entry.Name); child.parent == d {
 					p.visitDirectory(child, nil, true)
@@ -285,19 +292,31 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 	}
 }
 
-// visitEntries calls visit for the entries from start on, and then for the earlier ones of a directory that is listed whole.
-func (p *plan) visitEntries(d *directory, start int, visit func(version.Entry)) {
-	count := len(d.entries)
+// visitEntries calls visit for the entries from the task's position on, and then for the earlier ones of a directory that is listed whole.
+func (p *plan) visitEntries(d *directory, visit func(version.Entry)) {
+	entries, start, count := d.entries, d.findEntry(d.lastName), len(d.entries)
 	if !d.isWhole {
 		count -= start
 	}
 	for index := 0; index < count && !p.isOutOfRoom; index++ {
-		if p.visitCount++; p.visitCount > p.maxVisitCount || p.isFull() {
+		if p.visitCount++; p.visitCount > p.maxVisitCount || p.visitCount%visitsPerLock == 0 && !p.yieldLock() || p.isFull() {
 			p.isOutOfRoom, p.isIncomplete = true, true
 		} else {
-			visit(d.entries[(start+index)%len(d.entries)])
+			visit(entries[(start+index)%len(entries)])
 		}
 	}
+}
+
+// yieldLock lets the task's calls run. It reports false if they have made it forget the nodes that the pass refers to.
+func (p *plan) yieldLock() bool {
+	forgetCount := p.forgetCount
+	p.mu.Unlock()
+	runtime.Gosched()
+	p.mu.Lock()
+	if p.forgetCount != forgetCount {
+		p.tiledFiles = nil
+	}
+	return p.forgetCount == forgetCount
 }
 
 func (p *plan) visitFile(d *directory, entry version.Entry) {
