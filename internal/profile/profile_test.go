@@ -237,9 +237,7 @@ func TestProfileFollowsAReplacedDirectory(t *testing.T) {
 		_, err := f.Namespaces[0].Rename(t.Context(), superuser, namespace.Entry{Directory: id.RootIdentity, Name: "shot"}, namespace.Entry{Directory: id.RootIdentity, Name: "old"}, namespace.RenameReplace)
 		require.NoError(t, err)
 		f.contents["/unused"] = nil // changes the seed of the content
-		paths := f.createFiles("shot", shotFileCount)
-		time.Sleep(time.Second) // The ring grants no lease on a directory while it is busy.
-		return f.runTask(2, paths)
+		return f.runTask(2, f.createFiles("shot", shotFileCount))
 	})
 }
 
