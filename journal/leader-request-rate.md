@@ -35,3 +35,10 @@ Three more sources of messages were removed:
 On the fake clock, with a round trip of 0.4 ms and no cost for a message, 100 clients that offer 30,000 commits a second send 14,000 requests a second, and a
 commit takes 3.7 ms at the median and 8.7 at p99. The wait grows with the number of clients: for 495 it is about 20 ms at the median, by calculation. So a
 median of 25 ms for the whole save is out of reach at this budget. A writer that commits every 50 ms sent no renewal. None of this has been measured on separate machines here.
+
+`pumalo bench ring --phases commits --duration 4s --identities 50000`, alternating on a machine with a load average of 90-110:
+
+| | 62e90e5 | Now |
+|---|---|---|
+| Commits a second | 173,000, 114,000, 192,000 | 180,000, 175,000, 154,000 |
+| p99, ms | 30, 51, 28 | 35, 33, 43 |

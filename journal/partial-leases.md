@@ -29,7 +29,7 @@ The rejected options were reasoned about, not built.
 
 **A wrong guess:** the first version called a directory busy after 8 quick changes, whether or not anyone read it. A load that started within 125 ms of
 a publish then got no whole lease, and a test of profiles went from under 50 ms to 106 on the fake clock. With lookups under parts it took 88 ms when all classes were
-requested after 32 misses, and 72 after 4. Counting only the changes that revoke a lease removed the cause. The measurements below are of that first version.
+requested after 32 misses, and 72 after 4. Counting only the changes that revoke a lease removed the cause. The measurements below are of that first version unless they say otherwise.
 
 **No format level.** Only the leader reads the lists. An older writer sends none, which revokes every part. An older leader and a standby grant
 no parts, and a new term or grantor ends the session with them. On a local cluster that was upgraded from 62e90e5 in steps (two of four mounts,
@@ -66,6 +66,7 @@ Medians in ms, over 5 s each:
 |---|---|---|---|
 | 62e90e5, measured earlier on a quiet machine | 90 | 805-1,078 for the two | |
 | One lock file | 203; 201 | 388; 502, 401 | 413 |
+| One lock file, final version | 183; 191 | 375 | 396; 372 |
 | A new name each time | 232 | 447 | 381 |
 
 So it is 1.6-2.5 times the quiet time, from 9-12. The reader made 396 ring reads in the first row's whole run of about 25 s, most of them renewals.
@@ -80,7 +81,7 @@ Twelve mounts saved frames into one directory for 6 s, alternating three times w
 | Revocations | 0.32, 0.26, 0.25 | 0.02, 0.02, 0.02 |
 | Frames saved | 1,163, 1,310, 1,340 | 1,501, 1,524, 1,619 |
 
-The four reads are the lookups of the temporary name (twice), the frame and the sidecar.
+The final version made 4.25 reads in one run. The four reads are the lookups of the temporary name (twice), the frame and the sidecar.
 
 ## The aim of 1.2 times is missed
 
