@@ -84,7 +84,7 @@ func (n *neighbor) takeMessage(now time.Duration) Message {
 }
 
 func (p *planner[Item]) getUrgentInterval() time.Duration {
-	if p.spread > 0 {
+	if p.spread > 0 && p.crowd.isLarge {
 		return crowdMessageInterval
 	}
 	return urgentMessageInterval

@@ -25,7 +25,7 @@ const (
 	minSourceBudget, maxSourceBudget = 512 << 10, 8 << 20
 	sourceQueueDelay                 = 15 * time.Millisecond
 
-	// A peer takes namedSourceCount sources from the holders. It takes more while fewer than minAvailableSourceCount can
+	// A peer takes namedSourceCount sources from the holders. It takes more after a decline, while fewer than minAvailableSourceCount can
 	// take a request, and from the readers whose source it is.
 	namedSourceCount, maxSourceCount, minAvailableSourceCount = 6, 12, 3
 )

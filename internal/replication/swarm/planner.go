@@ -16,11 +16,20 @@ type planner[Item any] struct {
 	sources, available, responsive, likely neighborSet
 }
 
+// getSpread returns the spread that applies to w.
+func (p *planner[Item]) getSpread(w *want[Item]) time.Duration {
+	if p.crowd.isLarge || w.size >= maxTransferBytes && w.urgency != Awaited {
+		return p.spread
+	}
+	return 0
+}
+
 // planTransfer has w requested, if that is due.
 func (p *planner[Item]) planTransfer(w *want[Item]) {
 	if w.transfer != nil {
 		return
 	}
+	spread := p.getSpread(w)
 	hasBudget := w.urgency == Awaited || p.window.hasRoom(p.now)
 	candidates := w.offeredBy & p.available
 	if candidates == 0 && w.urgency > Later {
@@ -37,15 +46,15 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 			w.wasGuessed = true
 			p.addToTransfer(w, source, false)
 		}
-	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0:
-	case w.urgency == Later && w.size < maxTransferBytes && p.spread == 0 && p.awaitsBatchRoom:
+	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0 && (p.crowd.isLarge || w.size >= maxTransferBytes):
+	case w.urgency == Later && w.size < maxTransferBytes && spread == 0 && p.awaitsBatchRoom:
 	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
-	case hasBudget || p.spread > 0 && w.offeredBy == 0 && !p.isSeeding():
+	case hasBudget || spread > 0 && w.offeredBy == 0 && !p.isSeeding():
 		probeDelay := p.window.getProbeDelay() + p.getUrgentInterval()
-		if p.spread > 0 && w.urgency > Later && !w.isFollower {
+		if spread > 0 && w.urgency > Later && !w.isFollower {
 			w.isFollower = p.interests.getNeighbors(w.request) != 0
 		}
-		if holderTime := w.getHolderTime(w.urgency, p.spread, p.expectsOffer(w), probeDelay); p.now >= holderTime {
+		if holderTime := w.getHolderTime(w.urgency, spread, p.expectsOffer(w), probeDelay); p.now >= holderTime {
 			p.seedRoom--
 			p.addToTransfer(w, nil, w.urgency > Later && w.hasReachedDeclineLimit(w.size))
 		} else if w.urgency > Later {
@@ -81,12 +90,12 @@ func (p *planner[Item]) isCommon(w *want[Item], source *neighbor) bool {
 // shouldGuess reports whether w is requested from a source that has not offered it. That takes one round trip for a whole
 // batch of small blocks, whose holders would each need a request, and often a connection.
 func (p *planner[Item]) shouldGuess(w *want[Item]) bool {
-	return p.likely != 0 && p.spread == 0 && w.size < maxTransferBytes && w.urgency != Awaited && !w.wasGuessed && w.declineCount == 0 && w.holderTransfer == nil
+	return p.likely != 0 && p.getSpread(w) == 0 && w.size < maxTransferBytes && w.urgency != Awaited && !w.wasGuessed && w.declineCount == 0 && w.holderTransfer == nil
 }
 
 // expectsOffer reports whether w waits for the sources before it goes to its holders. Outside a crowd nothing does.
 func (p *planner[Item]) expectsOffer(w *want[Item]) bool {
-	return p.sources != 0 && (p.spread > 0 || w.declineCount > 0)
+	return p.sources != 0 && (p.getSpread(w) > 0 || w.declineCount > 0)
 }
 
 func (s *Scheduler[Item]) isSeeding() bool {

@@ -12,7 +12,8 @@ import (
 
 const (
 	// Within seedInterval a holder sends a block to each zone largeSeedCount times. Sending a small block costs little more
-	// than declining it, so one that programs wait for is sent for seedBytes, but at most maxSeedCount times.
+	// than declining it, so it is sent until a crowd is evident, and one that programs wait for is sent for seedBytes, but at most
+	// maxSeedCount times.
 	seedInterval   = time.Second
 	largeSeedCount = 2
 	seedBytes      = 2 << 20
@@ -114,6 +115,8 @@ func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwait
 	switch {
 	case isAwaited && size < maxTransferBytes:
 		seedCount = min(seedBytes/size, maxSeedCount)
+	case size < maxTransferBytes && reader.Zone == p.zone:
+		seedCount = largeCrowdRequestCount
 	// A block should enter another zone once. A reader there that has not got it from the named ones asks again.
 	case reader.Zone != p.zone && isRepeated:
 		seedCount = 1

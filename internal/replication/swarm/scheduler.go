@@ -83,7 +83,7 @@ type want[Item any] struct {
 	item    Item
 	size    int
 	urgency Urgency
-	// order is the time of need, with a random delay that makes readers fetch the same blocks in different orders.
+	// order is the time of need, with a random delay that makes the readers of a crowd fetch the same blocks in different orders.
 	order time.Duration
 	seeding
 
@@ -165,7 +165,7 @@ func NewScheduler[Item any](random *rand.Rand) *Scheduler[Item] {
 
 // GetCrowdEndTime returns the time from which the caller should fetch awaited blocks from their holders, without a want.
 func (s *Scheduler[Item]) GetCrowdEndTime(now time.Duration) time.Duration {
-	if s.neighbors.getSources(now) == 0 || s.crowd.getSpread(now) == 0 {
+	if s.neighbors.getSources(now) == 0 || s.crowd.getSpread(now) == 0 || !s.crowd.isLarge {
 		return 0
 	}
 	return s.crowd.endTime
@@ -207,7 +207,7 @@ func (s *Scheduler[Item]) Promote(now time.Duration, request blockslice.Request,
 		s.urgentWants.wants = append(s.urgentWants.wants, w)
 	}
 	delay := need.Delay
-	if w.size >= maxTransferBytes || s.crowd.getSpread(now) > 0 {
+	if s.crowd.getSpread(now) > 0 {
 		delay += time.Duration(s.random.Float64() * float64(min(need.Delay+time.Millisecond, time.Second)))
 	}
 	if w.urgency, w.order = max(w.urgency, need.Urgency), min(w.order, now+delay); w.urgency == Later {
@@ -299,7 +299,7 @@ func (s *Scheduler[Item]) EndTransfer(now time.Duration, t *Transfer[Item], hasF
 		n.busyEndTime = now + min(busyFactor*(latency-s.window.meanLatency), maxBusyDuration)
 	}
 	if servedCount > 0 && !hasFailed {
-		s.window.addSample(t.startTime, min(latency, maxLatencySample), t.size)
+		s.window.addSample(t.startTime, min(latency, maxLatencySample), t.size, s.crowd.getSpread(now) > 0)
 	}
 	if !t.isLate {
 		s.releaseTransfer(t)
@@ -362,7 +362,7 @@ func (s *Scheduler[Item]) RecordHolderAnswer(now time.Duration, hasDeclined bool
 	s.crowd.recordAnswer(now, hasDeclined, demand.RequestCount)
 	for _, reader := range demand.Readers {
 		available := s.neighbors.getSources(now) & s.neighbors.getAvailable(now)
-		if available.count() < minAvailableSourceCount {
+		if hasDeclined || available.count() < minAvailableSourceCount {
 			s.addSource(now, reader, maxSourceCount)
 		} else {
 			s.addSource(now, reader, namedSourceCount)

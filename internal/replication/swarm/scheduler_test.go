@@ -202,3 +202,16 @@ func TestMessagesStayWithinTheirLimit(t *testing.T) {
 		require.LessOrEqual(t, max(len(message.Wants), len(message.Offers)), swarm.MaxMessageCount)
 	}
 }
+
+func TestFewReadersMakeNoSmallOrAwaitedBlockWait(t *testing.T) {
+	d := newDriver(t, 0)
+	for range 10 {
+		d.scheduler.RecordHolderAnswer(0, true, swarm.Demand{Readers: []*peers.Peer{{}}, RequestCount: 4})
+	}
+	require.Zero(t, d.scheduler.GetCrowdEndTime(0))
+	d.scheduler.AddWant(0, newRequest(d.random, blockslice.MaxBlockSize), nil, swarm.Need{Urgency: swarm.Due}, false)
+	require.Empty(t, d.scheduler.GetPlan(0).Transfers, "a large prediction waits for offers")
+	d.scheduler.AddWant(0, newRequest(d.random, blockslice.MaxBlockSize), nil, swarm.Need{Urgency: swarm.Awaited}, false)
+	d.scheduler.AddWant(0, newRequest(d.random, 4<<10), nil, swarm.Need{Urgency: swarm.Due}, false)
+	require.Len(t, d.scheduler.GetPlan(0).Transfers, 2)
+}

@@ -16,6 +16,9 @@ const (
 	// starts at spreadPerRequest for each.
 	minCrowdRequestCount = 4
 	spreadPerRequest     = 15 * time.Millisecond
+	// Only a crowd that has shown largeCrowdRequestCount shares its small and awaited blocks by offers. Each of those waits for
+	// two messages, which costs a few readers much more than asking the holders.
+	largeCrowdRequestCount = 8
 	// crowdLifetime is how long the spread outlasts the last sign of a crowd.
 	crowdLifetime = 2 * time.Second
 
@@ -36,6 +39,7 @@ const (
 // crowd is what this peer knows of how many others read the same blocks.
 type crowd struct {
 	spread, endTime time.Duration
+	isLarge         bool
 	// seedLimit bounds the blocks at holders for which no program waits. Each costs a connection, and few are needed.
 	seedLimit int
 }
@@ -56,6 +60,7 @@ func (c *crowd) getSeedLimit(now time.Duration) int {
 
 func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, requestCount int) {
 	isHot := hasDeclined || requestCount >= minCrowdRequestCount
+	c.isLarge = c.isLarge && c.getSpread(now) > 0 || requestCount >= largeCrowdRequestCount
 	switch c.seedLimit = c.getSeedLimit(now); {
 	case !isHot:
 		c.seedLimit = min(c.seedLimit+1, maxSeedLimit)

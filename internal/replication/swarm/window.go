@@ -48,7 +48,7 @@ func (w *window) hasRoom(now time.Duration) bool {
 	return w.pendingBytes < w.getBudget()
 }
 
-func (w *window) addSample(startTime, latency time.Duration, size int) {
+func (w *window) addSample(startTime, latency time.Duration, size int, isInCrowd bool) {
 	w.overtakingStartTime = max(w.overtakingStartTime, startTime)
 	if startTime >= w.periodEndTime {
 		w.minLatency, w.periodMinLatency, w.periodEndTime = cmp.Or(w.periodMinLatency, latency), latency, startTime+minLatencyPeriod
@@ -60,8 +60,11 @@ func (w *window) addSample(startTime, latency time.Duration, size int) {
 	switch budget := w.getBudget(); {
 	case slices.Min(w.recentLatencies[:]) > w.minLatency+queueDelay && (budget > sharedBudget || w.meanLatency > w.minLatency+maxSharedLatency):
 		w.budget = max(budget-size/4, minBudget)
-	case 2*w.pendingBytes >= budget:
+	case 2*w.pendingBytes < budget:
+	case isInCrowd:
 		w.budget = min(budget+size/4, maxBudget)
+	default:
+		w.budget = min(budget+size, maxBudget)
 	}
 }
 
