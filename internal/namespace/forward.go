@@ -180,7 +180,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	n.forwardedRequests.Store(requestID, nil)
 	defer n.forwardedRequests.Delete(requestID)
 	n.observeOrigin(directory, caller.Name)
-	n.refreshHints(ctx, operation)
+	defer n.Tree.Versions.EvictRoots(n.refreshHints(ctx, operation))
 	pending := pendingOperation{operation: operation}
 	if operation.LockSession != "" {
 		pending.lockSession = filelock.NewRemoteSession(n.Tree.Ring, operation.LockSession, id.CommitIndex(operation.LockSessionRevision))

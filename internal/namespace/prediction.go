@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -67,19 +68,21 @@ func (c *Change) lookUpLastSeen(ctx context.Context, entry Entry) (location Loca
 }
 
 // rememberNode makes a committed node, which was decoded from encoded, the hint of its identity, unless that is newer.
-func (n *Namespace) rememberNode(node tree.Node, encoded *namespacepb.Node) {
-	if node.Exists() && node.Pointer.Index > n.Tree.GetLastSeen(node.Identity).Pointer.Index {
+func (n *Namespace) rememberNode(node tree.Node, encoded *namespacepb.Node) (isRemembered bool) {
+	if isRemembered = node.Exists() && node.Pointer.Index > n.Tree.GetLastSeen(node.Identity).Pointer.Index; isRemembered {
 		n.Tree.Versions.CacheRoot(node.Pointer.Version, node.Root, len(encoded.Root))
 		n.Tree.Remember(node.Identity, node.Pointer)
 	}
+	return isRemembered
 }
 
 // refreshHints brings the batcher's hints of the files of operation up to date before it joins a batch, in which an
-// outdated one would make all operations conflict. After a prediction that needs no I/O.
-func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Operation) {
+// outdated one would make all operations conflict. After a prediction that needs no I/O. It returns the versions
+// whose roots it has cached. The caller evicts them afterwards, because an origin that has missed a purge can send a purged one.
+func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Operation) (cachedVersions []id.Version) {
 	for _, encoded := range operation.KnownNodes {
-		if node, err := decodeNode(encoded); err == nil {
-			n.rememberNode(node, encoded)
+		if node, err := decodeNode(encoded); err == nil && n.rememberNode(node, encoded) {
+			cachedVersions = append(cachedVersions, node.Pointer.Version)
 		}
 	}
 	for _, base := range []Base{decodeBase(operation.SourceBase), decodeBase(operation.TargetBase)} {
@@ -90,6 +93,7 @@ func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Ope
 			})
 		}
 	}
+	return cachedVersions
 }
 
 func useStoredRoots(change *tree.Change, operation *namespacepb.Operation) {

@@ -42,5 +42,12 @@ func (s *Store) listCachedChildren(hashes []id.Hash) (children []directoryRefere
 	return children
 }
 
+// EvictRoots drops the decoded roots of versions.
+func (s *Store) EvictRoots(versions []id.Version) {
+	for _, version := range versions {
+		s.cache.Invalidate(id.Hash(version))
+	}
+}
+
 // ClearCache drops every decoded block.
 func (s *Store) ClearCache() { s.cache.InvalidateAll() }
