@@ -1,37 +1,71 @@
 package namespace_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/testenv"
+	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// An origin that has missed a purge still has the file's root, which contains the content of a small file.
+// missPurge leaves the first origin with the root of a small file, which contains its content, after another peer has removed
+// the file and the batcher has dropped its caches.
+func (d *busyDirectory) missPurge(t *testing.T) tree.Node {
+	file := d.createAndSave(t, d.origins[0], "secret")
+	resolveNode(t, d.origins[0], "frames/secret")
+	_, _, err := d.origins[1].Update(t.Context(), superuser, func(change *namespace.Change) error {
+		location, err := change.LookupEntry(t.Context(), d.getEntry("secret"))
+		if err != nil {
+			return err
+		}
+		return change.Remove(t.Context(), location, false, namespace.Base{})
+	})
+	require.NoError(t, err)
+	resolveNode(t, d.batcher, "frames")
+	require.NoError(t, d.batcher.Tree.ForgetPurged(t.Context()))
+	return file
+}
+
+func (d *busyDirectory) renamePurgedFile(t *testing.T) {
+	d.originRings[0].commitCount.Store(0)
+	_, err := d.origins[0].Rename(t.Context(), superuser, d.getEntry("secret"), d.getEntry("moved"), namespace.RenameReplace)
+	require.ErrorIs(t, err, errkind.NotFound)
+	require.Zero(t, d.originRings[0].commitCount.Load(), "the batcher refused the rename")
+}
+
 func TestBatcherKeepsNoPurgedRootThatAnOriginSends(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
-		origin, source := d.origins[0], d.getEntry("secret")
-		file := d.createAndSave(t, origin, source.Name)
-		resolveNode(t, origin, "frames/secret")
-		_, _, err := d.origins[1].Update(t.Context(), superuser, func(change *namespace.Change) error {
-			location, err := change.LookupEntry(t.Context(), source)
-			if err != nil {
-				return err
-			}
-			return change.Remove(t.Context(), location, false, namespace.Base{})
-		})
-		require.NoError(t, err)
-		resolveNode(t, d.batcher, "frames")
-		require.NoError(t, d.batcher.Tree.ForgetPurged(t.Context()))
-		d.originRings[0].commitCount.Store(0)
-
-		_, err = origin.Rename(t.Context(), superuser, source, d.getEntry("moved"), namespace.RenameReplace)
-		require.ErrorIs(t, err, errkind.NotFound)
-		require.Zero(t, d.originRings[0].commitCount.Load(), "the batcher refused the rename")
+		file := d.missPurge(t)
+		d.renamePurgedFile(t)
 		_, isCached := d.batcher.Tree.Versions.GetCachedRoot(file.Pointer.Version)
 		require.False(t, isCached)
+	})
+}
+
+func TestRefusedRenameStoresNoPurgedContentWithALaterEpoch(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
+		d.missPurge(t)
+		ring := d.origins[0].Tree.Ring
+		purgeEpoch := ring.GetEpoch()
+		_, err := ring.AdvanceEpoch(t.Context(), purgeEpoch)
+		require.NoError(t, err)
+		d.renamePurgedFile(t)
+		testenv.ExpectFailure(t, "refused-rename-stores-purged-content", time.Second, func(context.Context) error {
+			for _, peer := range cluster.Peers {
+				for entry := range peer.Store.All() {
+					if entry.Epoch > purgeEpoch {
+						return fmt.Errorf("%s stores a block with epoch %d, which the erasure of epoch %d spares", peer.Name, entry.Epoch, purgeEpoch)
+					}
+				}
+			}
+			return nil
+		})
 	})
 }

@@ -20,6 +20,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`stat` can get `ESTALE` below a directory that several workstations keep moving between parents, beside local renames](moving-directory-gives-estale.md) |
 | 2 | [Just after a `chmod` on another workstation has opened a directory that other programs are walking, a call can still get `EACCES`](opened-directory-briefly-refuses.md) |
 | 2 | [A save through a mapping that a quota refuses is listed without its bytes, from the eighth in a row or if the directory is above its limit](quota-drops-a-looping-mappers-bytes.md) |
+| 2 | [A purged small file can return to three disks, if an absent workstation was renaming it](refused-rename-stores-purged-content.md) |
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
 | 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
@@ -154,6 +155,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A new block was lost although its holders failed two seconds apart](urgent-archiving-loses-a-race.md) |
 | 2 | [Just after a peer had started, a block that only the archive had was reported as nonexistent](archived-block-counts-as-lost-after-start.md) |
 | 2 | [`ring backup` to a symbolic link replaced the link, and left its target outdated](backup-replaces-symbolic-link.md) |
+| 2 | [A directory's batcher returned a purged small file by its version ID](batcher-caches-a-purged-root.md) |
 | 2 | [`status` listed no problem after the three substitutes that held a block had left](blocks-on-absent-substitutes-are-unreported.md) |
 | 2 | [A change that had failed with an unknown outcome could commit inside the next holder's lock](change-commits-after-its-unlock.md) |
 | 2 | [`symlink` and `stat` failed with `ESTALE` after another workstation changed a file's owner](changed-owner-gives-estale.md) |
