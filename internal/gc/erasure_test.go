@@ -217,6 +217,21 @@ func TestPeerThatMissedAPurgeSpreadsNoPurgedBytes(t *testing.T) {
 	})
 }
 
+func TestWarmKeepsNoPurgedBytesOfAPeerThatMissedThePurge(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		hashes, absent, others := f.storePurgedBlocks(), f.Peers[5], f.Peers[:5]
+		f.Isolate(5)
+		time.Sleep(30 * time.Second)
+		f.eraseGarbage()
+		f.Network.Heal()
+		time.Sleep(2 * time.Minute)
+		hashes = sliceutil.Filter(hashes, absent.Store.Contains)
+		require.NotEmpty(t, hashes)
+		require.NoError(t, others[1].Service.Warm(t.Context(), hashes))
+		f.requireErased(others)
+	})
+}
+
 func TestNewPeerAdoptsTheLastPurgeWithoutACycle(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.Isolate(5)

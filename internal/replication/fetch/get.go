@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
@@ -30,7 +31,7 @@ const (
 func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	read := c.startRead(blockslice.NewWholeRequest(hash))
 	c.runAwaitedLoads(ctx, read.loads)
-	block, err := c.waitForRead(ctx, read)
+	block, err := c.waitForRead(ctx, &read)
 	return block.Data, err
 }
 
@@ -74,9 +75,9 @@ func (c *Client) runAwaitedLoads(ctx context.Context, loads []*load) {
 
 func (c *Client) waitForReads(ctx context.Context, reads []pendingRead) ([]blockslice.Slice, error) {
 	results := make([]blockslice.Slice, len(reads))
-	for index, read := range reads {
+	for index := range reads {
 		var err error
-		if results[index], err = c.waitForRead(ctx, read); err != nil {
+		if results[index], err = c.waitForRead(ctx, &reads[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -89,7 +90,7 @@ func (c *Client) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error)
 	reads, loads := c.startReads(sliceutil.Map(hashes, blockslice.NewWholeRequest))
 	c.runAwaitedLoads(ctx, loads)
 	for index, read := range reads {
-		_, err := c.waitForRead(ctx, read)
+		_, err := c.waitForRead(ctx, &read)
 		if isLost[index] = errors.Is(err, errkind.NotFound); err != nil && !isLost[index] {
 			return nil, err
 		}
@@ -124,13 +125,15 @@ func (c *Client) Warm(ctx context.Context, hashes []id.Hash) error {
 	remote := sliceutil.Filter(hashes, func(hash id.Hash) bool { return !c.Store.Contains(hash) })
 	for batch := range slices.Chunk(remote, warmBatchSize) {
 		token := c.Fence.GetToken()
-		blocks, err := c.GetMany(ctx, batch)
+		reads, loads := c.startReads(sliceutil.Map(batch, blockslice.NewWholeRequest))
+		c.runAwaitedLoads(ctx, loads)
+		blocks, err := c.waitForReads(ctx, reads)
 		if err != nil {
 			return err
 		}
 		err = c.Cache.Warm(ctx, func(put func(id.Hash, blockslice.Slice) blockslice.Slice) {
-			for index, data := range blocks {
-				c.putThroughFence(put, batch[index], blockslice.NewWhole(data), token)
+			for index, block := range blocks {
+				c.putThroughFence(put, batch[index], block, reads[index].getToken(token))
 			}
 		})
 		if err != nil {
@@ -146,6 +149,15 @@ type pendingRead struct {
 	cached   blockslice.Slice
 	isCached bool
 	loads    []*load
+}
+
+// getToken returns the lowest purge token of the sources of a finished read. localToken is this peer's from before the read.
+func (r pendingRead) getToken(localToken purgefence.Token) purgefence.Token {
+	token := localToken
+	for _, l := range r.loads {
+		token = min(token, l.token)
+	}
+	return token
 }
 
 // findInMemory returns a read without loads, and the request for what it lacks.
@@ -174,13 +186,13 @@ func (c *Client) startRead(request blockslice.Request) pendingRead {
 	return read
 }
 
-// waitForRead takes over an abandoned load.
-func (c *Client) waitForRead(ctx context.Context, read pendingRead) (blockslice.Slice, error) {
+// waitForRead takes over an abandoned load, and then replaces read.
+func (c *Client) waitForRead(ctx context.Context, read *pendingRead) (blockslice.Slice, error) {
 	result := read.cached
 	for index, l := range read.loads {
 		switch err := c.waitForLoad(ctx, l); {
 		case errors.Is(err, errLoadAbandoned):
-			read = c.startRead(read.request)
+			*read = c.startRead(read.request)
 			c.runAwaitedLoads(ctx, read.loads)
 			return c.waitForRead(ctx, read)
 		case err != nil:
@@ -251,9 +263,10 @@ func (c *Client) runLoads(ctx context.Context, loads []*load, need swarm.Need) {
 
 // finishFromUpload finishes l if this peer is uploading its block, and reports whether it did.
 func (c *Client) finishFromUpload(l *load) bool {
+	token := c.Fence.GetToken()
 	data, isUploading := c.GetPendingBlock(l.Hash)
 	if isUploading {
-		c.finishLoad(l, blockslice.NewWhole(data), nil)
+		c.finishLoad(l, blockslice.NewWhole(data), token, nil)
 	}
 	return isUploading
 }
@@ -287,9 +300,9 @@ func (c *Client) readFromDisk(l *load) {
 			c.metrics.storeReadBytes.Add(float64(result.GetEncodedSize()))
 			result = c.putThroughFence(c.Cache.PutInMemory, l.Hash, result, token)
 		}
-		c.finishLoad(l, result, nil)
+		c.finishLoad(l, result, token, nil)
 	} else if result, isCached := c.Cache.Get(l.Request); isCached {
 		c.metrics.diskCacheReadBytes.Add(float64(len(result.Data)))
-		c.finishLoad(l, result, nil)
+		c.finishLoad(l, result, token, nil)
 	}
 }

@@ -74,7 +74,7 @@ func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgef
 		c.Throttle.RecordForeground(result.GetEncodedSize())
 		result = c.putThroughFence(c.Cache.Put, f.Hash, result, token)
 	}
-	c.finishLoad(f.load, result, nil)
+	c.finishLoad(f.load, result, token, nil)
 }
 
 // putThroughFence returns the result of put, or else content, which the reader may then use but no cache may keep.

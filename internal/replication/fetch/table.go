@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
@@ -22,6 +23,7 @@ type load struct {
 	isClaimed, isFinished atomic.Bool
 	done                  chan struct{}
 	result                blockslice.Slice // valid once done is closed
+	token                 purgefence.Token // of the source of result
 	err                   error
 
 	need swarm.Need // owned by the swarmDriver's goroutine
@@ -89,11 +91,11 @@ func (t *loadTable) removeLoad(l *load) {
 }
 
 // finishLoad sets the result of l, unless it has one.
-func (c *Client) finishLoad(l *load, result blockslice.Slice, err error) {
+func (c *Client) finishLoad(l *load, result blockslice.Slice, token purgefence.Token, err error) {
 	if l.isFinished.Swap(true) {
 		return
 	}
-	l.result, l.err = result, err
+	l.result, l.token, l.err = result, token, err
 	if !l.isScan {
 		c.swarm.recordResult(l)
 		c.loads.removeLoad(l)
@@ -101,4 +103,4 @@ func (c *Client) finishLoad(l *load, result blockslice.Slice, err error) {
 	close(l.done)
 }
 
-func (c *Client) failFetch(f *fetch, err error) { c.finishLoad(f.load, blockslice.Slice{}, err) }
+func (c *Client) failFetch(f *fetch, err error) { c.finishLoad(f.load, blockslice.Slice{}, 0, err) }
