@@ -91,6 +91,19 @@ Frames a second, and p50/p99 in ms. Each column adds to the one before; one run 
 
 Progress seems to lose a quarter with a stutter of 400 ms, in three runs against two, and we did not trace that. It stays because it removes the collapse.
 
+An independent tester (a model) then found what progress costs. With 350 ms each way between the batcher and the ring, four other writers saved 1.4 frames a second,
+where 62e90e5 saved 9.3, because they never left it. Origins now wait only for a batcher that has 16 operations or more. With that many, a slow batcher is still kept.
+
+On 245 machines, the batcher's attempts were:
+
+| Build | Frames a second | Attempts; failed | Operations in a batch | Draft, store, wait for the predecessor and commit, in ms for each attempt |
+|---|---|---|---|---|
+| With these three changes | 119 | 140; 64 | 56 | 6, 49, 40, 54 |
+| Also leases in parts, and a refresh of each hint that its operation's base contradicts; other hosts | 319 | 231; 50 | 57 | 4, 38, 8, 27 |
+
+So the model's 1,476 is far off. Storing a batch takes over ten round trips, because it waits for the slowest holder of some dozens of blocks. **We have not explained the
+conflicts**: other peers committed only about ten changes directly, and twelve mounts on one machine have none after the start.
+
 Options that we did not take:
 
 - **The origin sends its assumptions, and the batcher compares them** and returns a mismatch. That is a second implementation of each mutation's rules, and needs a new method.

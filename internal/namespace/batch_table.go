@@ -117,12 +117,21 @@ func (t *batchTable) getCommittingVersion(directory id.Identity) id.Version {
 	return id.Version{}
 }
 
-// isAdvancing reports whether a batch of directory is running, and has not stalled.
+// isAdvancing reports whether origins should wait for the batches of directory: they have many operations, and have not stalled.
 func (t *batchTable) isAdvancing(directory id.Identity) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	queue := t.queues[directory]
-	return queue != nil && time.Since(queue.advanceTime) < maxBatchStall
+	if queue == nil {
+		return false
+	}
+	operationCount := len(queue.waiting)
+	for _, running := range []*directoryBatch{queue.storing, queue.committing} {
+		if running != nil {
+			operationCount += len(running.operations)
+		}
+	}
+	return operationCount >= minAwaitedOperationCount && time.Since(queue.advanceTime) < maxBatchStall
 }
 
 // finish ends b, after endStoring.

@@ -21,6 +21,8 @@ const (
 	maxTrackedDirectories = 4096
 	// maxBatchStall is how long a batcher counts as advancing while no batch of the directory finishes.
 	maxBatchStall = 3 * time.Second
+	// With fewer operations than minAwaitedOperationCount, competing is faster than waiting for a slow batcher.
+	minAwaitedOperationCount = 16
 )
 
 // peerObservation is a peer that was associated with a directory at some time.

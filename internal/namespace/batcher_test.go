@@ -101,13 +101,22 @@ func (d *busyDirectory) createAndSave(t *testing.T, peer *namespace.Namespace, n
 	return file
 }
 
-func TestOriginsWaitForASlowBatcher(t *testing.T) {
+func TestManyOperationsWaitForASlowBatcher(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		d.batcherRing.delay.Store(int64(2 * time.Second))
-		d.createOnEach(t, d.origins[:5], "late")
+		d.createOnEach(t, slices.Repeat(d.origins[:5], 6), "late")
 		for _, ring := range d.originRings {
 			require.Zero(t, ring.commitCount.Load())
 		}
+	})
+}
+
+func TestSingleOperationLeavesASlowBatcher(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
+		d.batcherRing.delay.Store(int64(2 * time.Second))
+		startTime := time.Now()
+		d.createOnEach(t, d.origins[:1], "late")
+		require.Less(t, time.Since(startTime), 2*time.Second, "on the fake clock")
 	})
 }
 
@@ -115,7 +124,7 @@ func TestOriginsLeaveAStalledBatcher(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		d.batcherRing.delay.Store(int64(time.Hour))
 		startTime := time.Now()
-		d.createOnEach(t, d.origins[:1], "late")
+		d.createOnEach(t, slices.Repeat(d.origins[:1], 30), "late")
 		require.Less(t, time.Since(startTime), 5*time.Second, "on the fake clock")
 		require.NotZero(t, d.originRings[0].commitCount.Load())
 	})
