@@ -45,6 +45,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [After the restore of a backup from before the purge of a directory, every purge exits with code 6 and erases nothing until that directory's files have expired](purge-fails-after-restoring-a-purged-directory.md) |
 | 3 | [A purge exits 1 and leaves the blocks that its peers have also stored for a trial ring or an earlier cluster](purge-keeps-blocks-of-another-ring.md) |
 | 3 | [Blocking readers that each hold another range of the file can starve a waiting writer](readers-of-another-range-starve-a-writer.md) |
+| 3 | [A slow batcher of a directory with many writers is not replaced](slow-batcher-is-not-replaced.md) |
 | 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
