@@ -62,6 +62,6 @@ The assertions on real time are promises of progress, so a longer wait for their
 | Test | Found by | Cause |
 |---|---|---|
 | `TestPrefetchesAreBatchedAndJoined` | 6 of 20 seeds | The product: a small awaited response waited behind bulk ones at the serving rate |
-| `TestTrafficWithoutFaults` | One run | The test: a new assertion required a block from a neighbor, and seven peers form no crowd unless a fault forces one. `TestCrowdWithFaultyNeighbors` waits for such blocks |
-| `TestProfileFollowsAReplacedDirectory` | Every seed | Two changes together: its load began within 125 ms of the last create, when the directory still counts as busy and is leased in parts |
-| `TestBlockThatIsCorruptedInTransitIsRejected` | A sweep | The test: a reader now keeps to the holders that have answered, and never asked the two corrupt ones. The first two that it asks are now the corrupt ones |
+| `TestTrafficWithoutFaults` | Two runs of two | The test: a new assertion required a block from a neighbor, and seven peers form no crowd unless a fault forces one. `TestCrowdWithFaultyNeighbors` waits for such blocks |
+| `TestProfileFollowsAReplacedDirectory` | Every seed | The product: a directory that had just been filled counted as busy, and was leased in parts. Making the test wait was the wrong fix: the benchmark's just-published loads had slowed too |
+| `TestBlockThatIsCorruptedInTransitIsRejected` | 1 of 6 seeds | The test: a reader now keeps to the holders that have answered, and never asked the two corrupt ones. The first two that it asks are now the corrupt ones |

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testenv/buildoverlay"
@@ -23,6 +24,8 @@ const (
 	modulePath = "github.com/pumalo/pumalo/"
 	// concurrentClusterPackageCount packages share the capacity of testenv.Admit.
 	concurrentClusterPackageCount = 4
+	// The scenarios alone take over an hour of CPU time, and share the cores with another package.
+	minPackageTimeout, oneCorePackageTimeout = time.Hour, 6 * time.Hour
 )
 
 // longestPackages start first, in this order, so that none of them ends long after the others.
@@ -89,7 +92,8 @@ func writeOverlay(directory string) (overlayPath string, err error) {
 }
 
 func newTestCommand(overlayPath string, seed uint64, arguments []string) *exec.Cmd {
-	command := exec.Command("go", append([]string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=60m"}, arguments...)...)
+	timeout := max(minPackageTimeout, oneCorePackageTimeout/time.Duration(runtime.GOMAXPROCS(0)))
+	command := exec.Command("go", append([]string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=" + timeout.String()}, arguments...)...)
 	// rapid would replay the file of a failure in later runs.
 	command.Env = append(os.Environ(), fmt.Sprint(testenv.SeedVariable, "=", seed), "RAPID_NOFAILFILE=true")
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
