@@ -154,6 +154,19 @@ after which that source gets no further guess. Large blocks use the offers that 
 A lone read of 768 MiB on 12 local peers, at a load average of 120, alternately: 728 and 777 MB/s for 62e90e5, and 707 and 634 for 2ecbdff, with 4.1 and 3.7 against 4.1 and 4.1 CPU-seconds at
 the reader. That machine was too busy to show a difference of 10%, and the later doubling of the first window was not measured.
 
+### A few readers are no crowd
+
+On an idle machine with 16 peers and 8 mounts, 8c7c5da took the small shot's p99 from 0.44-0.53 s to 2.2-2.5 s, and a large read from 1,200-1,300 to 933-1,000 MB/s, in three alternate runs. Neither model showed that: their tasks
+predict every block, and their round trips are ten times as long. `offer_wait_seconds_total` did, with 2.5-3.0 s on one peer.
+
+One decline started the spread. Offers then kept it, and only an answer of a holder could end it. Meanwhile each unpredicted read waited for a want and an offer, each up to 12 ms, where its holder takes 0.3.
+Now small and awaited blocks wait only once a holder has reported eight recent requests. The worst peer's wait fell to 0.13 s.
+
+The first guess was that a burst of answers doubled the spread too often. Limiting that left the wait at 2.5 s, and doubled the declines of a modelled crowd.
+
+Outside a crowd, blocks are now also fetched in order, and the window grows four times as fast. Both aim at the large read, and the machine was too busy to measure either. With all of these, the modelled crowd of 96 in
+[Slow machines](#slow-machines) takes 11.02/13.80.
+
 ### The start of a crowd
 
 Readers learned of a crowd only from declines, and a holder sends an awaited small block 32 times before it declines. By then each reader had dialed most holders.
@@ -223,3 +236,17 @@ In a real crowd, fetching and serving were about half of the peer's processor ti
 Each holder sent a block to another zone twice a second. Now all readers of a zone ask the same holder of a block that has none in their zone, and that holder declines each new reader once.
 With 32 peers in two zones, 0.12 instead of 0.53 shots enter a zone, where an eighth of the blocks must. The load takes 9.09/9.15 against 9.13/9.22.
 A reader whose named sources are gone waits 0.3 s for each window of such blocks. This has not run on real machines.
+
+### Real machines
+
+245 machines with two cores and 500 Mbit/s, one run each. The builds also differ in leases, uploads and predictions.
+
+| | d513ad4 | 0f01452, with the budgets of sources and the longer intervals |
+|---|---|---|
+| Crowd, s; plain TCP | 23.0/33.6; 18.8/27.6 | 22.1/29.8; 18.1/23.3 |
+| Its requests, and other messages, for each peer | 4,560 and 7,545 | 4,488 and 6,313 |
+| Time in which one of its threads waited for an offer, s | 9.6 | 9.6 |
+| Farm with cold caches, s | 8.2/23.8 | 7.0/14.1 |
+| Its mean request for a tile, ms | 10.3 | 8.1 |
+
+So runs seldom form: a reader that keeps up with the crowd finds few blocks that most sources have.
