@@ -342,3 +342,24 @@ file read was outdated, and `fsck` was clean. The checker reported these, which 
 | 6 edits under a lock got `ESTALE` | Probably the [refusal of a rewrite without a read](bugs/stale-rewrite-under-a-lock-is-only-listed.md), which the checker predates |
 | 5 appends and their closes got `EIO` in short outages | Their directory's quota was being exceeded. A tester traced such errors to a quota that refuses the retry of an unknown outcome |
 | One `get` of a version exited 4 instead of 5 | The version was last known to be current 60 s earlier, under a retention of 40 s, so it was probably being collected |
+
+## Other inputs for the fixes up to 0f01452
+
+An independent tester (a model) ran the external fault cases on real mounts, six at a time on 32 overloaded cores. On 0f01452, 262 passed, and only that of [directory locks](bugs/directory-locks-are-local.md) failed.
+It then tried inputs that the fixes' author had not used, on clusters of three peers and one ring member:
+
+| Inputs | Result |
+|---|---|
+| Stale open, worker thread, `truncate`, symlink, rename, unlink and `O_PATH` reopen, five times each, beside listings and reads of another link | All refused. [One variant passes](bugs/reopen-takes-the-name-of-its-threads-lookup.md) |
+| A killed writer beside a link named `*.log`, by name and through `/dev/fd` | [Published after a `cat` of the link](bugs/open-takes-the-name-of-another-link.md); fixed |
+| Access and default ACLs that deny a user or a group, on files, directories, links and a FIFO, in `import`, `publish` and `put` | No new entry gains a right |
+| Repeated `import` and `export` after `chmod` and `chown` on either side | Right, and the source is unchanged. [`publish` is not](bugs/repeated-publish-leaves-a-directory-open.md) |
+| Another cluster's `export` and `get`, also mixed in one directory | Refused |
+| Eight endings of a task that replaces a `*.out` | Each death by a signal is listed. A task that handles the signal and exits is not, like any that exits with an error |
+| SQLite beside a reader or a mapping, in both orders, with and without `mmap_size` | No error, and the reader keeps a valid version |
+| Thirteen ways to copy over a colleague's scene | Six were unlisted. [Four are fixed](bugs/copy-over-a-scene-is-unlisted.md), and [two of `rsync` are not](bugs/rsync-over-a-scene-is-unlisted.md) |
+| Four kinds of save, whose directory or its parent is moved aside | None replaces the colleague's file |
+| Twelve races of two `cp` onto one log | Never empty. In three the log has both sources whole, as appends, and one `cp` got `ESTALE` |
+| Spellings of 0 in five keys and a flag; `~` in `--dir` | Refused. A quoted `~` in the local path of `export` or `get` is literal, as for `cp` |
+| A private move after 2,200 saves by rename and a rename | The first version is closed, by ID and by snapshot |
+| A peer and a command of 62e90e5 beside new ones | The lineage is hidden and changes no comparison. A new command on an old peer reports 0 bytes, and its repeated `import --overwrite` needs `--base` |

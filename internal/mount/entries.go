@@ -102,7 +102,7 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return err
 		}
 		unlink := func(r *request) error {
-			err := fs.openFiles.Unlink(r, r.getCaller(), r.getName(name))
+			err := fs.openFiles.Unlink(r, r.getCaller(), r.getName(name), fs.inodes.findIdentity(r.Inode.NewEntry(name)))
 			if isStale(err) && r.isRemovingTree(name) {
 				return fs.openFiles.UnlinkInRemovedTree(r, r.getCaller(), r.getName(name))
 			}

@@ -43,16 +43,22 @@ func (t *inodeTable) recordFileLookup(threadID uint32, entry dentry, file *inode
 	}
 }
 
-// findUsedNameLocked returns the name by which the thread's call has reached file. One that has made no lookup, as through
-// /dev/stdout, gets the name of the last open, or else of the last lookup.
-func (t *inodeTable) findUsedNameLocked(threadID uint32, file *inode, isOpen bool) fileName {
+// findLookupLocked returns the thread's last lookup, and whether that has found file under a name that it still has.
+func (t *inodeTable) findLookupLocked(threadID uint32, file *inode) (name fileName, isFound bool) {
 	lookup, isRecent := t.fileLookups.recent[threadID]
 	if !isRecent {
 		lookup = t.fileLookups.older[threadID]
 	}
+	return lookup.fileName, lookup.nodeID == file.ID && slices.Contains(lookup.GetInodesLocked(), file)
+}
+
+// findUsedNameLocked returns the name by which the thread's call has reached file. One that has made no lookup, as through
+// /dev/stdout, gets the name of the last open, or else of the last lookup.
+func (t *inodeTable) findUsedNameLocked(threadID uint32, file *inode, isOpen bool) fileName {
+	lookedUp, isFound := t.findLookupLocked(threadID, file)
 	switch opened := file.State.openedNames; {
-	case lookup.nodeID == file.ID && slices.Contains(lookup.GetInodesLocked(), file):
-		return lookup.fileName
+	case isFound:
+		return lookedUp
 	case isOpen && len(opened) > 0:
 		return *opened[len(opened)-1]
 	}
@@ -67,9 +73,28 @@ func (r *request) findUsedEntry(file *inode) dentry {
 	return t.findUsedNameLocked(r.Caller.Pid, file, isOpen).dentry
 }
 
+// findReopenedName returns the name getter of the descriptor that the request's call reopens. It returns nil if the call has looked
+// file up, if file has been opened under one name only, or if neither the caller nor an ancestor has it open.
+func (r *request) findReopenedName(file *inode) func() openfile.Name {
+	t := &r.fs.inodes
+	t.Lock()
+	_, isLookedUp := t.findLookupLocked(r.Caller.Pid, file)
+	nameCount := len(file.State.openedNames)
+	t.Unlock()
+	if isLookedUp || nameCount < 2 {
+		return nil
+	}
+	return file.State.file.FindNameGetter(r.getCaller())
+}
+
 // newNameGetter returns a function for the name by which the request's call has reached file, and which follows its renames.
 func (r *request) newNameGetter(file *inode) func() openfile.Name {
 	t, isOpen := &r.fs.inodes, file.State.file.IsOpen()
+	if isOpen {
+		if getName := r.findReopenedName(file); getName != nil {
+			return getName
+		}
+	}
 	t.Lock()
 	defer t.Unlock()
 	used, names := t.findUsedNameLocked(r.Caller.Pid, file, isOpen), file.State.openedNames

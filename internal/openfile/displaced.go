@@ -45,6 +45,17 @@ func (c entryChange) setDisplaced(name Name, displaced *displacedVersion) {
 	}
 }
 
+// noteBlindRemoval sets used.unread if the caller has unlinked someone else's scene without having read any version, as mv from
+// another file system does before it copies. lookedUp is the version before the unlink, and unlinked the one after it.
+func (c entryChange) noteBlindRemoval(used *usedName, lookedUp, unlinked tree.Node) {
+	if used.rule != namespace.RuleScene || used.known.isKnown() || !lookedUp.Exists() || lookedUp.Root.Kind != version.KindFile {
+		return
+	}
+	if lookedUp.Identity != unlinked.Identity || !c.table.isOwnVersion(c.credentials, lookedUp) {
+		used.unread = &displacedVersion{unlinked, unlinked.Pointer.Index - 1}
+	}
+}
+
 // setAncestorsDisplacedLocked is setDisplaced for the caller's ancestors that have not read removed, since a script has a
 // child move a file aside.
 func (c entryChange) setAncestorsDisplacedLocked(used *usedName, removed namespace.Base) {

@@ -123,17 +123,17 @@ func (t *Table) PrepareLink(ctx context.Context, source *File, name Name) error 
 	return t.Namespace.PrepareLink(ctx, state.Node, name.getEntry())
 }
 
-// Unlink removes a name of anything but a directory.
-func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
-	return t.unlink(ctx, caller, name, false)
+// Unlink removes a name of anything but a directory. identity is the one that the kernel has just looked up, or zero.
+func (t *Table) Unlink(ctx context.Context, caller Caller, name Name, identity id.Identity) error {
+	return t.unlink(ctx, caller, name, t.tree.GetLastSeen(identity), false)
 }
 
 // UnlinkInRemovedTree is Unlink for a caller that removes a whole directory. It lists a stale file, and refuses only a scene file.
 func (t *Table) UnlinkInRemovedTree(ctx context.Context, caller Caller, name Name) error {
-	return t.unlink(ctx, caller, name, true)
+	return t.unlink(ctx, caller, name, tree.Node{}, true)
 }
 
-func (t *Table) unlink(ctx context.Context, caller Caller, name Name, isInRemovedTree bool) error {
+func (t *Table) unlink(ctx context.Context, caller Caller, name Name, lookedUp tree.Node, isInRemovedTree bool) error {
 	defer t.forgetFollowedSymlinks(caller)
 	c, err := t.beginEntryChange(ctx, caller)
 	if err == nil {
@@ -161,6 +161,7 @@ func (t *Table) unlink(ctx context.Context, caller Caller, name Name, isInRemove
 		}
 		outcome, err := c.removeName(removed.rule, func() (namespace.Outcome, error) { return t.Namespace.Unlink(ctx, c.credentials, removed.getEntry()) })
 		if err == nil {
+			c.noteBlindRemoval(removed, lookedUp, outcome.Target)
 			c.recordRemoval(removed, t.getLookedUpBase(outcome.Target.Identity))
 		}
 		if errkind.Of(err) != errkind.Stale {

@@ -200,7 +200,7 @@ func TestRenameOfADirectoryThatReplacedAReadFile(t *testing.T) {
 		defer cancel()
 		createNode(t, tables[0].Namespace, "output", newFile)
 		openFile(t, tables[0], rootCaller, "output", Intent{Reads: true})
-		require.NoError(t, tables[1].Unlink(ctx, rootCaller, newRootName("output")))
+		require.NoError(t, tables[1].Unlink(ctx, rootCaller, newRootName("output"), id.Identity{}))
 		directory := createNode(t, tables[1].Namespace, "output", namespace.NewNode{Kind: version.KindDirectory, Mode: 0o755})
 
 		require.NoError(t, tables[0].Rename(ctx, rootCaller, newRootName("output"), newRootName("moved"), directory.Identity, id.Identity{}, namespace.RenameReplace))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 func TestRepeatedLockAttemptRefusesARemovedFile(t *testing.T) {
@@ -27,7 +28,7 @@ func TestRepeatedLockAttemptRefusesARemovedFile(t *testing.T) {
 				require.NoError(t, takeLock(true))
 				require.NoError(t, handle.Unlock(ctx, rootCaller, lock))
 
-				require.NoError(t, tables[removerIndex].Unlink(ctx, rootCaller, newRootName("database")))
+				require.NoError(t, tables[removerIndex].Unlink(ctx, rootCaller, newRootName("database"), id.Identity{}))
 				require.ErrorIs(t, takeLock(true), errkind.WouldBlock)
 				require.False(t, table.Namespace.Locks.HoldsLock(handle.file.GetIdentity(), lock.Owner))
 				require.NoError(t, takeLock(false))

@@ -438,6 +438,8 @@ func (th *thread) renameFile(name string, target Name) error {
 func (th *thread) unlinkFile(name string) {
 	k := th.process.kernel
 	_ = th.callOnName(&step{kind: stepUnlink, name: name}, "unlink", func() error {
-		return k.changeName(th.getCaller(), th.getName(name), func(*File) error { return k.table.Unlink(k.ctx, th.getCaller(), th.getName(name)) })
+		return k.changeName(th.getCaller(), th.getName(name), func(file *File) error {
+			return k.table.Unlink(k.ctx, th.getCaller(), th.getName(name), file.GetIdentity())
+		})
 	})
 }

@@ -118,6 +118,22 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	return o.Handle, nil
 }
 
+// FindNameGetter returns the getName of the newest handle that caller or else its closest ancestor has opened, or nil. A call
+// that reopens a descriptor, as through /dev/stdout, uses that name.
+func (f *File) FindNameGetter(caller Caller) func() Name {
+	opener := f.table.findProcess(caller, true)
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	for ; opener != nil && f.openState != nil; opener = opener.parent {
+		for _, handle := range slices.Backward(f.handles) {
+			if handle.opener == opener {
+				return handle.getName
+			}
+		}
+	}
+	return nil
+}
+
 // readCurrent lets a reader share a deferred file, and commits that for a writer.
 func (o *opening) readCurrent(ctx context.Context, readCommitted func() (tree.Node, error)) (tree.Node, error) {
 	f := o.file

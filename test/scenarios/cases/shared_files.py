@@ -97,6 +97,40 @@ def test_copy_over_a_colleagues_scene_is_listed(cluster):
 
 
 @set_cluster_size(3, 1)
+def test_unlink_and_create_of_a_colleagues_scene_is_listed(cluster):
+    cluster.run_script(f"""echo colleague | tee $B/{{moved,installed,extracted,removed}}.blend $B/frame.exr >own.blend
+        cd {cluster.directory}; echo old | tee moved.blend own.blend frame.exr >extracted.blend
+        mv moved.blend own.blend frame.exr $A; install extracted.blend $A/installed.blend; tar -c extracted.blend | tar -x -C $A; rm $A/removed.blend""")
+    expect_equal(list_conflict_reasons(cluster), [(f"/{name}.blend", "overwritten") for name in ("extracted", "installed", "moved")])
+    for conflict in cluster.run_json("conflicts"):
+        expect_equal(read_file(cluster.b / ".pumalo/versions" / conflict["version_id"]), "colleague\n")
+
+
+@set_cluster_size(3, 1)
+def test_rsync_over_a_colleagues_scene_is_listed(cluster):
+    cluster.run_script("echo old >backup; echo colleague >$B/scene.blend; rsync backup scene.blend")
+    expect_equal(list_conflict_reasons(cluster), [("/scene.blend", "overwritten")])
+
+
+@set_cluster_size(3, 1)
+def test_reopened_descriptor_keeps_its_name_after_a_read_of_another_link(cluster):
+    cluster.run_script("""printf whole >result; ln result result.log; exec 3<>result; cat result.log
+        sh -c 'exec >/dev/fd/3; printf part; kill -KILL $$' || true""")
+    expect_equal(read_file(cluster.b / "result"), "whole")
+
+
+@set_cluster_size(3, 1)
+def test_reopened_descriptor_keeps_its_name_after_its_threads_lookup_of_another_link(cluster):
+    save_file(cluster.a / "notes", "first")
+    editor = cluster.start_process(cluster.a / "notes")
+    editor.require("open(path).read()")
+    cluster.run_script("cd $B; echo second >new; ln new notes.link; mv new notes")
+    editor.require("descriptor = os.open(path, os.O_PATH); os.stat(path + '.link')")
+    result = editor.call("file = open(f'/dev/fd/{descriptor}', 'w'); file.write('stale'); file.close()")
+    expect(result == "ESTALE" or list_conflict_reasons(cluster), f"the stale save returned {result}, and is not listed")
+
+
+@set_cluster_size(3, 1)
 def test_copy_into_a_log_follows_its_truncation_of_a_later_version(cluster):
     cluster.run_script("head -c 100000 /dev/urandom >source; echo old >job.log")
     copier = cluster.start_process(cluster.a)

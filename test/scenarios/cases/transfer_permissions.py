@@ -24,6 +24,12 @@ def test_transfers_grant_nothing_that_an_acl_denied(cluster):
 
 
 @set_cluster_size(3, 1)
+def test_repeated_publish_closes_a_directory_that_was_closed(cluster):
+    expect_equal(run_script(cluster, """umask 022; mkdir $L/bids; echo 1 >$L/bids/first; pumalo publish $L /show
+        chmod 700 $L/bids; echo 2 >$L/bids/second; pumalo publish $L /show; stat -c %a show/bids"""), "700")
+
+
+@set_cluster_size(3, 1)
 def test_inherited_acl_of_an_export_changes_no_mode(cluster):
     run_script(cluster, "umask 002; mkdir -p shot/comp; echo first >shot/comp/scene")
     set_acl(cluster.directory / "local", 7, 5, 5, "default")
