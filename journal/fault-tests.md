@@ -346,6 +346,7 @@ file read was outdated, and `fsck` was clean. The checker reported these, which 
 ## Other inputs for the fixes up to 0f01452
 
 An independent tester (a model) ran the external fault cases on real mounts, six at a time on 32 overloaded cores. On 0f01452, 262 passed, and only that of [directory locks](bugs/directory-locks-are-local.md) failed.
+So it was on a69f8f8 with the two fixes below, eight at a time. Beside that run, test/posix met [an older timeout](bugs/removal-times-out-beside-a-detached-change.md) once.
 It then tried inputs that the fixes' author had not used, on clusters of three peers and one ring member:
 
 | Inputs | Result |

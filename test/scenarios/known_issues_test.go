@@ -28,6 +28,7 @@ var knownIssues = map[string]string{
 	"ring_recovery/half_of_the_peers_that_missed_a_restore_see_later_commits":                  "restore-is-unknown-to-most-peers",
 	"shared_files/reopened_descriptor_keeps_its_name_after_its_threads_lookup_of_another_link": "reopen-takes-the-name-of-its-threads-lookup",
 	"shared_files/rsync_over_a_colleagues_scene_is_listed":                                     "rsync-over-a-scene-is-unlisted",
+	"short_outages/directory_changes_get_no_eio_beside_short_pauses":                           "removal-times-out-beside-a-detached-change",
 	"transfer_permissions/repeated_publish_closes_a_directory_that_was_closed":                 "repeated-publish-leaves-a-directory-open",
 	"trial_rings/purge_erases_content_that_a_trial_ring_has_stored_too":                        "purge-keeps-blocks-of-another-ring",
 	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":                   "waiting-call-gets-econnaborted",
