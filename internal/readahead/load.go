@@ -141,8 +141,16 @@ func (t *task) setLoaded(loaded *item, node tree.Node, isCharged bool) {
 		t.adjustCharge(&loaded.rootCharge, getRootBytes(node)-loaded.rootCharge.byteCount)
 	}
 	if !loaded.node.Exists() {
-		loaded.node = node
+		loaded.node = stripContent(node)
 	}
+}
+
+// stripContent returns a small file's node with only its kind and size, so that a task retains no content outside the caches.
+func stripContent(node tree.Node) tree.Node {
+	if root := node.Root; !node.IsDirectory() && root.Content.Size <= version.MaxInlineSize {
+		node.Root = &version.Root{Kind: root.Kind, Content: version.Content{Size: root.Content.Size}}
+	}
+	return node
 }
 
 func (t *task) listDirectories(directories []*directory) {
@@ -159,7 +167,7 @@ func (t *task) listDirectories(directories []*directory) {
 		page.isLast = len(page.entries) < pageSize
 		t.mu.Lock()
 		if d.isListing = false; d.node.Pointer.Version == node.Pointer.Version {
-			d.listing = page
+			d.listing, t.listedEntryCount = page, t.listedEntryCount+len(page.entries)
 		}
 		t.mu.Unlock()
 	}

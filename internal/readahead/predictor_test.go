@@ -116,3 +116,16 @@ func TestRangeSetMatchesABitmap(t *testing.T) {
 		}
 	})
 }
+
+func TestTaskRetainsNoContentOfSmallFiles(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		files := f.addFiles("/layers", ".usda", 100, 8*kiB)
+		f.readFiles(files[:50])
+		f.predictor.updateTask(TaskKey{}, func(task *task) {
+			for _, n := range files {
+				inline, _ := task.files[n.Identity].node.Root.Content.GetInline()
+				assert.Empty(t, inline, n.path)
+			}
+		})
+	})
+}

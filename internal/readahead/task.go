@@ -20,9 +20,10 @@ const (
 	minActiveUseCount = 8
 	minActiveBytes    = 4 << 20
 	// maxNodeCount bounds the files and directories of one task, which then forgets all of them.
-	maxNodeCount   = 1 << 15
-	maxThreadCount = 1024
-	maxSuffixCount = 256
+	maxNodeCount        = 1 << 15
+	maxListedEntryCount = 8 * maxNodeCount
+	maxThreadCount      = 1024
+	maxSuffixCount      = 256
 
 	// A task is dense once it has read minDenseBytes in whole files, unless it reads parts of minScatteredFileCount large files of a class.
 	minDenseBytes         = 32 << 20
@@ -40,6 +41,7 @@ type task struct {
 	budget
 	idleTickCount, quietTickCount int
 	planCount, forgetCount        int
+	listedEntryCount              int
 	// tickUseCount and tickReadBytes count since the last tick.
 	tickUseCount  int
 	tickReadBytes int64
@@ -153,12 +155,14 @@ func (t *task) forgetNodes() {
 	for _, d := range t.directories {
 		t.expireCharge(&d.rootCharge)
 	}
-	t.forgetCount++
+	t.forgetCount, t.listedEntryCount = t.forgetCount+1, 0
 	t.files, t.directories, t.threads = map[id.Identity]*file{}, map[id.Identity]*directory{}, map[uint32]*thread{}
 	t.classes, t.suffixUses, t.walkState = map[classKey]*class{}, map[string]int{}, newWalkState()
 }
 
-func (t *task) isFull() bool { return len(t.files)+len(t.directories) >= maxNodeCount }
+func (t *task) isFull() bool {
+	return len(t.files)+len(t.directories) >= maxNodeCount || t.listedEntryCount >= maxListedEntryCount
+}
 
 func (t *task) findThread(threadID uint32) *thread {
 	if t.threads[threadID] == nil {
@@ -384,7 +388,7 @@ func (t *task) openFile(node tree.Node, locate Locator) *file {
 	if f.readBytes == 0 && !f.node.Exists() {
 		t.earnedBytes += (getRootBytes(node) - rootOverheadBytes) / denseDivisor
 	}
-	if f.node = node; f.class == nil {
+	if f.node = stripContent(node); f.class == nil {
 		f.class = t.findClass(f)
 	}
 	return f
