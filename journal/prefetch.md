@@ -1,5 +1,7 @@
 # Prefetching for cold loads
 
+The design of this entry was replaced by that of [readahead.md](readahead.md), except for the neighbors of a past file's permission check.
+
 ## Problem
 
 A render task opens its files one at a time. Each file that the peer has not seen costs a ring read for its pointer, a fetch of its root,
