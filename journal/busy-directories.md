@@ -94,6 +94,9 @@ Progress seems to lose a quarter with a stutter of 400 ms, in three runs against
 An independent tester (a model) then found what progress costs. With 350 ms each way between the batcher and the ring, four other writers saved 1.4 frames a second,
 where 62e90e5 saved 9.3, because they never left it. Origins now wait only for a batcher that has 16 operations or more. With that many, a slow batcher is still kept.
 
+The same tester found that a prediction could store a purged file's inline content again. An origin therefore no longer stores the root of an existing file of up to 16 KiB, or with patches.
+The model's frames are that small, and its figures are from before. Real frames are larger.
+
 On 245 machines, the batcher's attempts were:
 
 | Build | Frames a second | Attempts; failed | Operations in a batch | Draft, store, wait for the predecessor and commit, in ms for each attempt |

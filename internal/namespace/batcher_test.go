@@ -143,11 +143,18 @@ func TestBatcherCommitsTheRootThatItsOriginStored(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
 		origin, source := d.origins[0], d.getEntry("frame.tmp")
 		source.Base = namespace.GetBase(d.createAndSave(t, origin, source.Name))
-		outcome, err := origin.Rename(t.Context(), superuser, source, d.getEntry("frame"), namespace.RenameReplace)
+		_, err := origin.Rename(t.Context(), superuser, source, d.getEntry("frame"), namespace.RenameReplace)
 		require.NoError(t, err)
 		require.Zero(t, d.batcherRing.failureCount.Load(), "the batcher knew of the save")
+
+		source = d.getEntry("empty.tmp") // An origin stores no root that repeats inline content.
+		empty, err := origin.Create(t.Context(), superuser, source, newFile)
+		require.NoError(t, err)
+		source.Base = namespace.GetBase(empty)
+		outcome, err := origin.Rename(t.Context(), superuser, source, d.getEntry("empty"), namespace.RenameReplace)
+		require.NoError(t, err)
 		require.GreaterOrEqual(t, countCopies(cluster, outcome.Node.Pointer.Version), 3)
-		file, directory := resolveNode(t, d.origins[1], "frames/frame"), resolveNode(t, d.origins[1], "frames")
+		file, directory := resolveNode(t, d.origins[1], "frames/empty"), resolveNode(t, d.origins[1], "frames")
 		require.Equal(t, outcome.Node.Pointer.Version, file.Pointer.Version)
 		require.True(t, file.Root.ChangeTime.Before(directory.Root.ModifyTime), "the origin drafted the file before the batcher drafted the directory")
 	})

@@ -1,17 +1,13 @@
 package namespace_test
 
 import (
-	"context"
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
-	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -57,15 +53,10 @@ func TestRefusedRenameStoresNoPurgedContentWithALaterEpoch(t *testing.T) {
 		_, err := ring.AdvanceEpoch(t.Context(), purgeEpoch)
 		require.NoError(t, err)
 		d.renamePurgedFile(t)
-		testenv.ExpectFailure(t, "refused-rename-stores-purged-content", time.Second, func(context.Context) error {
-			for _, peer := range cluster.Peers {
-				for entry := range peer.Store.All() {
-					if entry.Epoch > purgeEpoch {
-						return fmt.Errorf("%s stores a block with epoch %d, which the erasure of epoch %d spares", peer.Name, entry.Epoch, purgeEpoch)
-					}
-				}
+		for _, peer := range cluster.Peers {
+			for entry := range peer.Store.All() {
+				require.LessOrEqual(t, entry.Epoch, purgeEpoch, "%s stores a block that the erasure spares", peer.Name)
 			}
-			return nil
-		})
+		}
 	})
 }

@@ -16,12 +16,13 @@ type StoredRoot struct {
 }
 
 // StoreRoots runs build, and starts to store each root that it drafts without changing an entry. It confirms and commits
-// nothing. The caller closes upload, which is nil if there is no such root.
+// nothing, so it omits a root that repeats the bytes of an earlier version, which a purge may have erased. The caller closes
+// upload, which is nil if there is no root.
 func (t *Tree) StoreRoots(ctx context.Context, build func(*Change) error) (roots []StoredRoot, upload storage.Upload, err error) {
 	change := t.newChange()
 	err = build(change)
 	for _, drafted := range change.order {
-		if err == nil && drafted.root != nil && len(drafted.entries) == 0 {
+		if err == nil && drafted.root != nil && len(drafted.entries) == 0 && (!drafted.base.Exists() || !drafted.root.Content.HasDataInRoot()) {
 			err = change.storeDraft(ctx, drafted)
 			roots = append(roots, StoredRoot{drafted.base.Identity, drafted.result.Pointer.Version, drafted.root.ChangeTime})
 		}

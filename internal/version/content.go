@@ -45,6 +45,9 @@ func NewInlineContent(data []byte) Content {
 // GetInline returns the bytes of content that is stored in the root block, empty content included. They are shared.
 func (c Content) GetInline() ([]byte, bool) { return c.inline, c.file == nil && c.directory == nil }
 
+// HasDataInRoot reports whether the root block can contain bytes of the file, and not only hashes.
+func (c Content) HasDataInRoot() bool { return len(c.inline) > 0 || c.hasPatches() }
+
 func (c Content) hasPatches() bool { return c.file != nil && c.file.patches != nil }
 
 func (c Content) getFormatVersion() byte {
