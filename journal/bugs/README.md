@@ -50,6 +50,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Blocking readers that each hold another range of the file can starve a waiting writer](readers-of-another-range-starve-a-writer.md) |
 | 3 | [A slow batcher of a directory with many writers is not replaced](slow-batcher-is-not-replaced.md) |
 | 3 | [`rmdir` or `rename` can wait 30 s and get `EIO` after a short outage, beside local changes below its directory](removal-times-out-beside-a-detached-change.md) |
+| 3 | [A save can wait one or two seconds for paused holders](saves-wait-for-paused-holders.md) |
 | 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
@@ -287,6 +288,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`stat`, `ls` and `log` showed the version ID of an unreadable file, which confirms a guess of its content](version-id-confirms-guess.md) |
 | 2 | [A known version ID opened a hard link in a private directory, if 0.2.0 had made it and `pumalo du` had not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 2 | [A task's view counted as idle while a process in a container still used it](view-in-a-container-counts-as-idle.md) |
+| 2 | [`warm` could put purged blocks on a disk that had been swept](warm-keeps-purged-blocks.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
 | 2 | [A size of 0 selected the default, and `~` in a path made a directory of that name](zero-size-selects-the-default.md) |
 | 3 | [For over ten minutes after three holders had died, `fsck` listed no file although their loss was accepted](accepted-loss-applies-late.md) |
