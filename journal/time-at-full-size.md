@@ -133,7 +133,100 @@ Go prototypes on six idle cores with AVX-512, under Linux 7.3. Each figure is th
 - Readers saw no error in 2,400 kills of a server whose descriptor another process held, with `FUSE_NOTIFY_RESEND` and resident reply buffers, nor in 400 with requests replayed from shared memory.
   Reply pages that fault, and cloned descriptors, gave failed or short reads.
 
-## The swarm, the budgets and the directory's predictions on 245 machines
+## The swarm, the budgets and the leases on 245 machines
 
 Questions that one machine cannot answer: do the ported swarm and the budgets for remedies fill the links of a crowd, does the peak still collapse, and which phase
 of a directory's batch takes the time on real machines? 245 peers are the fewest that showed the searches and the slow frames.
+
+The machines were of the kind above, with half of the studio's saves. The load generator is `pumalo bench`, which also reads saves and frames back on other machines. It found no wrong
+answer in any run. Each figure is one run, of median/p90/p99/slowest seconds. Each build ran the workloads in sequence on a new cluster: crowd, peak, crowd, farm, frames, saves. So 62e90e5's later
+rows may include a backlog from its peak. The two builds did not alternate. d513ad4 ran on other hosts than the two outer columns, with its peak after its farm.
+
+| | Limit | 62e90e5 | d513ad4: the swarm, predictors, upload budgets and the batcher | 0f01452: also commit pacing, learned hedges and leases in parts |
+|---|---|---|---|---|
+| First crowd | 17.2 | 46.5/46.9/48.7/49.7 | 25.5/27.8/40.7/49.7 | 25.2/25.4/29.8/37.5 |
+| Second crowd: layers | 0.2 | 9.3/9.5/9.5/9.6 | 1.4/2.4/4.0/4.4 | 1.4/1.6/2.5/9.9 |
+| Its textures | 8.8 | 31.9/32.0/32.2/32.3 | 12.7/14.5/21.6/24.0 | 12.1/12.5/21.4/25.8 |
+| **Its whole load** | **17.2** | **53.2/53.8/54.8/56.6** | **23.0/24.6/33.6/38.3** | **22.1/22.2/29.8/35.5** |
+| Plain TCP just afterwards | 17.2 | 17.5/17.7/19.1/19.5 | 18.8/22.2/27.6/29.0 | 18.1/18.9/23.3/23.5 |
+| Over the shot: the busiest sender; the median receiver | 1; 1 | 2.43; 1.17 | 1.43; 1.00 | 1.33; 1.05 |
+| The peer's CPU seconds for a GiB, first and second crowd | | 24.6, 26.5 | 15.7, 10.7 | 15.2, 12.3 |
+| Farm, cold tasks: layers | 0.2 | 1.3/2.1/4.8/5.5 | 1.3/4.6/10.8/12.9 | 1.2/2.3/3.3/6.3 |
+| Their textures | 1.9 | 6.3/8.3/10.7/12.6 | 6.6/13.3/20.6/24.3 | 5.5/7.2/11.8/15.6 |
+| **Their whole load** | **4.1** | **7.8/10.2/12.8/14.6** | **8.2/15.6/23.8/28.3** | **7.0/9.1/14.1/18.5** |
+| Frames in the farm | 0.06 | 8.5/20.3/27.2/29.0 | 1.1/1.8/2.6/3.6 | 0.59/0.90/1.4/1.8 |
+| Peak, cold tasks: layers | 0.2 | 5.4/13.5/17.1/19.0 | 5.5/17.6/36.7/48.2 | 3.8/7.3/13.3/36.3 |
+| Their textures | 1.9 | 15.0/28.8/34.7/46.9 | 15.7/31.4/55.3/over 60 | 12.6/16.9/32.1/43.2 |
+| **Their whole load** | **4.0** | **18.1/31.9/37.3/48.7** | **18.2/34.7/over 60** | **15.9/20.0/35.3/46.6** |
+| Frames in the peak | 0.06 | 248 of 490 got `EIO`, and 33 took over 60 | 8.9/16.0/21.2/23.1 | 2.0/3.3/4.6/5.0 |
+| Saves in the peak | 0.005 | 55% took over 60; 4,900 a second | 22.8/33.9/47.3/over 60 | 0.14/0.44/1.3/13.4 |
+| Frames alone, a second; their median/p99 | | 26; 4.6/16.5 | 119; 1.9/2.8 | 319; 0.72/1.2 |
+| 14,850 saves a second alone, median/p99 | 0.006 | 28/51 | 0.24/7.0, 0.10/4.2, 0.10/3.8 | 0.057/0.23 |
+| 30,000 a second | 0.006 | 59% took over 30 | | 0.055/0.25 |
+
+**The collapse is gone, and the crowd is near its links. The farm's and the peak's loads have hardly gained**, and the farm's p99 is worse in this pair of runs. In the peak the new build
+completes three times the saves beside them.
+
+| The first 90% of the machines, % | 62e90e5: first crowd | Peak | 0f01452: second crowd | Farm | Peak |
+|---|---|---|---|---|---|
+| Of the cores: the peer; the task; the kernel and tunnel | 26; 4; 33 | 16; 3; 19 | 25; 10; 35 | 16; 4; 18 | 27; 8; 28 |
+| Stolen; idle while a read waits; idle | 11; 22; 4 | 6; 5; 51 | 8; 19; 4 | 4; 11; 46 | 7; 10; 21 |
+| Of the link: receiving; sending | 46; 51 | 12; 12 | 79; 82 | 25; 22 | 21; 22 |
+| Of the disk | 1 | 3 | 3 | 2 | 8 |
+| Of the task's threads: in `read`; in path calls | 87; 9 | 61; 34 | 88; 9 | 74; 20 | 68; 26 |
+
+The last 1% again lost 26-51% of their CPU time to their hosts. In a crowd they now send only 2-7% of their link, so nobody waits for them.
+
+### A wrong guess about the peak
+
+We expected the peak to hold once speculation took no leases and each transaction completed by itself. With d513ad4 it still collapsed, for two reasons that the fake clock had not charged for.
+
+- **The leader's request rate.** Without the limit of two batches, each save was a request of its own, and slow calls added 2.3 probes of the ring for each. A commit call took 328 ms, and followers were dropped from
+  the in-sync set. The leader's tunnel was 64% busy with the saves alone. See [the remedy](leader-request-rate.md).
+- **Substitutes.** 161 hedged copies on a peer became 186 writes to substitutes. Each starts an urgent archive round, of 120 calls and their relays. The archive made 28,000 calls beside 8,400 stores. See [the remedy](overload-feedback.md).
+
+### An upgrade, and faults
+
+We then restarted all nodes of the 62e90e5 cluster with c278569, within about 25 s and without load.
+
+| | Result |
+|---|---|
+| A crowd of a shot that 62e90e5 had cached on disk | 5.8/7.4/11.7/17.8; the median reader received 3% of it |
+| A new shot's writer, on a limited link | Sends 3.0 times the shot, in 80 s |
+| A crowd | 22.0/22.2/29.7/33.0, with layers in 1.9. Plain TCP: 17.7/21.3/30.3/34.4. 11.0 CPU seconds for a GiB |
+| A crowd in which 6 peers are killed and 5 paused, about 9 s after their benchmark starts; the others | 21.8/21.9/23.8/27.0, and no failure. The leader was not killed, and no peer was slowed |
+
+### What stands in the way
+
+| Load | Measurement | Next |
+|---|---|---|
+| Crowd | The links idle during the 1.4-1.9 s of the layers. The median peer sends 1.09-1.13 shots, which is 19 s of its link, because the slow machines send nothing. A GiB takes 4,460 fetches | Textures during the layers; runs of blocks |
+| Farm | A task waits for some 1,700 tiles in sequence. Each takes 8 ms, on a round trip of 2.8 | Tiles that overtake bulk data in the sender's queue; sources without stolen time |
+| Peak | A tile takes 16 ms, and the cores are 63% busy. The peer's profile is flat: 29% in system calls | Fewer messages |
+| | The archive still makes 10,500 calls beside 8,400 stores. A peer takes 53 writes as a substitute, although it hedges under 20 copies | Find what else substitutes; budget the urgent rounds for slow holders |
+| Frames | A batch takes 38 ms to store and 27 ms to commit, and a fifth of the attempts [conflict](busy-directories.md#hundreds-of-writers) | One block for a batch |
+| Saves | A store takes 6-8 ms, and a commit call 35-46 ms | Trace the commit at the leader |
+| Writing a shot | 38-52 s on unlimited links, probably for its thousand small files in sequence | Not traced |
+
+### What one machine paid
+
+A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in ms. The commands are in [performance](../docs/performance.md#one-workstation).
+
+| | 62e90e5 | 7df3c54 |
+|---|---|---|
+| The small shot, median/p99 | 465/848, 383/570, 295/477 | 492/956, 512/942, 381/775 |
+| Its just-published loads, median | 460, 390, 313 | **646, 574, 579** |
+| Through `pumalo run`, median: cold; the next frame | 127, 98, 72; 63, 57, 43 | 104, 71, 82; 61, 38, 41 |
+| Cold read of 2 GiB, MB/s | 442, 978, 1,300 | 703, 1,100, 988 |
+| Its write | 151, 475, 646 | 463, 524, 567 |
+
+| An earlier series | 62e90e5 | 8c7c5da |
+|---|---|---|
+| The small shot's p99 | 533, 438, 475 | 2,418, 2,497, 2,163: [a wait for offers](swarm.md), since fixed |
+| Cold read of 2 GiB, MB/s | 823, 1,300, 1,200 | 1,000, 933, 948 |
+| Sparse reads: bytes fetched over read | 1.37, 1.36, 1.36 | 1.23 in each |
+| Frames by rename, median | 262, 192, 66 | 347, 53, 53 |
+| Ring commits; linearizable reads, thousands a second | 240, 239, 233; 1,241, 1,327, 1,119 | 303, 240, 281; 1,275, 1,081, 1,236 |
+| Write pause after the leader is killed, the longer of two | 64, 53, 62 | 66, 72, 55 |
+
+The just-published small shot is a regression that [we have not traced](readahead.md). The large read has probably lost a fifth; the second series is too noisy to show whether 7df3c54 won that back.
