@@ -14,3 +14,6 @@ The next commit removes its features and speed work, because testers had meanwhi
 Its fixes were kept, and each has a file in [bugs/](bugs/README.md). Removing the features was less work than picking the fixes back: the fixes
 span about forty packages, and the features about ten. Only `internal/replication/fetch` had both. It was restored from 1b1435e, and the proof of absence,
 the shared searches, the purge fence and the allowance for congested links were ported onto it.
+
+The [swarm](swarm.md), [readahead](readahead.md), the throttle and the work on [CPU time](cpu-per-byte.md) have since been ported onto those fixes. Deltas, compression and the two commands
+exist only in 26137bb.
