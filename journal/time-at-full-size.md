@@ -230,3 +230,7 @@ A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in
 | Write pause after the leader is killed, the longer of two | 64, 53, 62 | 66, 72, 55 |
 
 The just-published small shot is a regression that [we have not traced](readahead.md). The large read has probably lost a fifth; the second series is too noisy to show whether 7df3c54 won that back.
+
+## 088713a on 495 machines
+
+Only 495 machines made tasks of 62e90e5 fail. The question: does the peak hold there now, with all 30,000 saves a second, and what limits it that 245 machines did not show?
