@@ -23,6 +23,8 @@ const (
 	FormatLevelControl = 2
 	// FormatLevelLinks allows format version 4 of internal/version, in which a file records the directories of all its names.
 	FormatLevelLinks = 3
+	// FormatLevelChangeFeed allows the change feed's rows in the ring's state, and messages in the roots of versions.
+	FormatLevelChangeFeed = 4
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key

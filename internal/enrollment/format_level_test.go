@@ -61,6 +61,23 @@ func TestFormatLevelWaitsForEveryEnrolledNode(t *testing.T) {
 	})
 }
 
+func TestNodeOfThePreviousReleaseHoldsTheFormatLevelBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ring, node := ringtest.Start(t, ringtest.Options{}).NewClient(nil), newPeerNode("previous", pki.MaxFormatLevel-1)
+		require.NoError(t, registerNode(t.Context(), ring, node, true))
+		level, outdatedNames, err := raiseClusterLevel(t.Context(), ring)
+		require.NoError(t, err)
+		require.Less(t, level, uint32(pki.MaxFormatLevel))
+		require.Equal(t, []string{node.Name}, outdatedNames)
+
+		node.FormatLevel = pki.MaxFormatLevel
+		require.NoError(t, registerNode(t.Context(), ring, node, false))
+		level, _, err = raiseClusterLevel(t.Context(), ring)
+		require.NoError(t, err)
+		require.EqualValues(t, FormatLevelChangeFeed, level)
+	})
+}
+
 func TestDowngradedPeerCannotUseTheRing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
