@@ -39,6 +39,8 @@ type Change struct {
 	BeforeCommit func() error
 	// WaitsForBlocks keeps the transaction from being sent, and BeforeCommit from running, while its blocks are stored.
 	WaitsForBlocks bool
+	// Merger, if not nil, shortens the log of its directory in the background, so that the change stores only that directory's root.
+	Merger *LogMerger
 
 	snapshot *Snapshot
 	drafts   map[id.Identity]*draft
@@ -256,11 +258,7 @@ func (c *Change) storeDraft(ctx context.Context, drafted *draft) error {
 	var err error
 	drafted.keepsOtherParts = drafted.changesOnlyEntries()
 	if len(drafted.entries) > 0 {
-		edits := make([]version.Entry, 0, len(drafted.entries))
-		for _, entry := range drafted.entries {
-			edits = append(edits, entry)
-		}
-		if root.Content, err = versions.EditEntries(ctx, c.GetUpload(), root.Content, edits); err != nil {
+		if root.Content, err = c.editEntries(ctx, drafted); err != nil {
 			return ClassifyBlockError(err)
 		}
 	}

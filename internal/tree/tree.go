@@ -49,6 +49,8 @@ type Config struct {
 	RecordsFileParents func() bool
 	// RecordsLinks reports whether every peer reads and maintains the Links and Origin of a file. Nil means true.
 	RecordsLinks func() bool
+	// LogsEntries reports whether every peer reads the log in a directory's root. Nil means true.
+	LogsEntries func() bool
 	// SeenIndexes is the table of RecordSeen. Nil means an empty one in memory.
 	SeenIndexes *SeenIndexes
 }
@@ -114,6 +116,9 @@ func New(config Config) *Tree {
 	}
 	if config.RecordsLinks == nil {
 		config.RecordsLinks = func() bool { return true }
+	}
+	if config.LogsEntries == nil {
+		config.LogsEntries = func() bool { return true }
 	}
 	if config.SeenIndexes == nil {
 		config.SeenIndexes = new(SeenIndexes)

@@ -66,6 +66,7 @@ func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Chang
 		if change.upload != nil {
 			change.upload.Close()
 		}
+		change.Merger.endAttempt(change)
 	}()
 	err := build(change)
 	if change.snapshot.ringErr != nil {

@@ -20,6 +20,8 @@ type Content struct {
 	inline    []byte
 	file      *fileTree
 	directory *directoryNode // the top node
+	// log, which overrides directory, is nil unless that has children.
+	log directoryLog
 }
 
 // The content layouts, which are part of the stored format.
@@ -28,6 +30,7 @@ const (
 	layoutFileTree
 	layoutDirectory
 	layoutPatchedFile
+	layoutLoggedDirectory
 )
 
 // NewInlineContent returns the content of a small file or a symlink, and takes ownership of data. It panics if data
@@ -54,6 +57,9 @@ func (c Content) getFormatVersion() byte {
 	if c.hasPatches() {
 		return patchFormatVersion
 	}
+	if c.log != nil {
+		return logFormatVersion
+	}
 	return formatVersion
 }
 
@@ -68,7 +74,7 @@ func (c Content) Equal(other Content) bool {
 	case c.file != nil:
 		return c.file.blockShift == other.file.blockShift && slices.Equal(c.file.top.children, other.file.top.children)
 	case c.directory != nil:
-		return slices.Equal(c.directory.entries, other.directory.entries) && slices.Equal(c.directory.children, other.directory.children)
+		return c.directory.hasSameItems(other.directory) && slices.Equal(c.log, other.log)
 	}
 	return bytes.Equal(c.inline, other.inline)
 }
@@ -93,7 +99,7 @@ func (c Content) getSizeEstimate() int {
 	case c.file != nil:
 		return c.file.top.getSizeEstimate()
 	case c.directory != nil:
-		return c.directory.getSizeEstimate()
+		return c.directory.getSizeEstimate() + c.log.getSizeEstimate()
 	}
 	return len(c.inline)
 }
@@ -104,6 +110,7 @@ func (c Content) getSizeEstimate() int {
 //	size | layout 1 | log2 of the block size | top file node
 //	size | layout 2 | top directory node
 //	size | layout 3 | log2 of the block size | top file node | top patch node
+//	size | layout 4 | top directory node | log
 func (c Content) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(c.Size))
 	switch {
@@ -111,6 +118,8 @@ func (c Content) appendTo(buffer []byte) []byte {
 		return c.file.patches.appendTo(c.file.top.appendTo(append(buffer, layoutPatchedFile, c.file.blockShift)))
 	case c.file != nil:
 		return c.file.top.appendTo(append(buffer, layoutFileTree, c.file.blockShift))
+	case c.log != nil:
+		return c.log.appendTo(c.directory.appendTo(append(buffer, layoutLoggedDirectory)))
 	case c.directory != nil:
 		return c.directory.appendTo(append(buffer, layoutDirectory))
 	}
@@ -119,19 +128,25 @@ func (c Content) appendTo(buffer []byte) []byte {
 
 func (d *decoder) readContent(kind Kind) Content {
 	size := int64(d.readUvarint("content size", math.MaxInt64))
-	layout := d.readUvarint("content layout", layoutPatchedFile)
+	layout := d.readUvarint("content layout", layoutLoggedDirectory)
 	switch {
 	case d.err != nil || (layout == layoutInline && size == 0):
 	case layout == layoutInline && size <= MaxInlineSize && (kind == KindFile || kind == KindSymlink):
 		return NewInlineContent(bytes.Clone(d.readSlice(int(size))))
 	case kind == KindFile && ((layout == layoutFileTree && size > MaxInlineSize) || (layout == layoutPatchedFile && size > 0)):
 		return Content{Size: size, file: d.readFileTree(size, layout == layoutPatchedFile)}
-	case layout == layoutDirectory && kind == KindDirectory:
-		top := d.readDirectoryNode()
-		if top.entryCount != size {
-			d.fail("directory has size %d and %d entries", size, top.entryCount)
+	case (layout == layoutDirectory || layout == layoutLoggedDirectory) && kind == KindDirectory:
+		top, log := d.readDirectoryNode(), directoryLog(nil)
+		if layout == layoutLoggedDirectory {
+			if log = d.readDirectoryLog(); top.level == 0 {
+				d.fail("directory has a log and only one leaf")
+			}
 		}
-		return Content{Size: size, directory: top}
+		content := newDirectoryContent(top, log)
+		if content.Size != size || size == 0 {
+			d.fail("directory has size %d and %d entries", size, content.Size)
+		}
+		return content
 	default:
 		d.fail("a %s cannot have content of layout %d and size %d", kind, layout, size)
 	}

@@ -18,33 +18,39 @@ const (
 )
 
 // EditEntries returns the content of a directory after edits. An edit with a zero Identity removes its name, if
-// present; any other adds or replaces the entry. The last edit of a name wins. Each changed node is stored once.
+// present; any other adds or replaces the entry. The last edit of a name wins. Each changed node is stored once, and the
+// result has no log.
 func (s *Store) EditEntries(ctx context.Context, putter Putter, content Content, edits []Entry) (Content, error) {
 	top, err := content.getTopDirectoryNode()
 	if err != nil {
 		return Content{}, err
 	}
-	if edits, err = normalizeEdits(edits); err != nil {
+	if edits, err = normalizeEdits(append(content.log.listEdits(), edits...)); err != nil {
 		return Content{}, err
 	}
-	if top, err = s.editDirectoryNode(ctx, top, edits); err != nil {
+	if top, err = s.editTree(ctx, putter, top, edits); err != nil {
 		return Content{}, err
+	}
+	return newDirectoryContent(top, nil), nil
+}
+
+// editTree returns the top node, which may be empty, after normalized edits. It stores the changed nodes below it.
+func (s *Store) editTree(ctx context.Context, putter Putter, top *directoryNode, edits []Entry) (_ *directoryNode, err error) {
+	if top, err = s.editDirectoryNode(ctx, top, edits); err != nil {
+		return nil, err
 	}
 	for len(top.children) == 1 {
 		if top, err = s.loadDirectoryChild(ctx, &top.children[0], top.level); err != nil {
-			return Content{}, err
+			return nil, err
 		}
 	}
 	if top.entryCount == 0 {
-		return Content{}, nil
+		return emptyDirectoryNode, nil
 	}
 	for top.getEncodedSize() > maxDirectoryNodeSize {
 		top = newInnerNode(top.level+1, top.split())
 	}
-	if err := s.storeChangedChildren(ctx, putter, top); err != nil {
-		return Content{}, err
-	}
-	return Content{Size: top.entryCount, directory: top}, nil
+	return top, s.storeChangedChildren(ctx, putter, top)
 }
 
 // normalizeEdits validates edits, and returns the last one of each name in name order.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -53,6 +54,10 @@ type directoryReference struct {
 
 func (n *directoryNode) getItemCount() int { return len(n.entries) + len(n.children) }
 
+func (n *directoryNode) hasSameItems(other *directoryNode) bool {
+	return n == other || slices.Equal(n.entries, other.entries) && slices.Equal(n.children, other.children)
+}
+
 // getItemSize returns the encoded size of an entry or child.
 func (n *directoryNode) getItemSize(index int) int {
 	if n.level == 0 {
@@ -97,19 +102,7 @@ func (d *decoder) readDirectoryNode() *directoryNode {
 	if itemCount == 0 {
 		d.fail("directory node is empty")
 	}
-	// All names share one copy of the block.
-	text, textOffset, previousName := string(d.block[d.offset:]), d.offset, ""
-	readName := func() string {
-		var length [1]byte
-		d.readInto(length[:])
-		start := d.offset - textOffset
-		name := text[start : start+len(d.readSlice(int(length[0])))]
-		if name <= previousName || CheckName(name) != nil {
-			d.fail("name %q is invalid or does not sort after %q", name, previousName)
-		}
-		previousName = name
-		return name
-	}
+	readName := d.newNameReader()
 	if n.level == 0 {
 		n.entries, n.entryCount = make([]Entry, itemCount), int64(itemCount)
 	} else {
@@ -118,10 +111,7 @@ func (d *decoder) readDirectoryNode() *directoryNode {
 	for index := range n.entries {
 		entry := &n.entries[index]
 		entry.Name = readName()
-		d.readInto(entry.Identity[:])
-		if entry.Kind = d.readKind(); entry.Identity.IsZero() {
-			d.fail("entry %q has the zero identity", entry.Name)
-		}
+		d.readEntryTarget(entry)
 	}
 	for index := range n.children {
 		child := &n.children[index]
@@ -133,6 +123,30 @@ func (d *decoder) readDirectoryNode() *directoryNode {
 		n.entryCount += child.entryCount
 	}
 	return n
+}
+
+// newNameReader returns a function that reads names in ascending order. They share one copy of the rest of the block.
+func (d *decoder) newNameReader() func() string {
+	text, textOffset, previousName := string(d.block[d.offset:]), d.offset, ""
+	return func() string {
+		var length [1]byte
+		d.readInto(length[:])
+		start := d.offset - textOffset
+		name := text[start : start+len(d.readSlice(int(length[0])))]
+		if name <= previousName || CheckName(name) != nil {
+			d.fail("name %q is invalid or does not sort after %q", name, previousName)
+		}
+		previousName = name
+		return name
+	}
+}
+
+// readEntryTarget reads the fields of entry that follow its name.
+func (d *decoder) readEntryTarget(entry *Entry) {
+	d.readInto(entry.Identity[:])
+	if entry.Kind = d.readKind(); entry.Identity.IsZero() {
+		d.fail("entry %q has the zero identity", entry.Name)
+	}
 }
 
 // decodeDirectoryNode decodes a node below the top: "PMLD" | format version (1) | node.

@@ -3,7 +3,6 @@ package version
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -22,7 +21,19 @@ func (c Content) getTopDirectoryNode() (*directoryNode, error) {
 
 // LookupEntry returns the entry of a directory with the given name. With cached nodes it does not allocate.
 func (s *Store) LookupEntry(ctx context.Context, content Content, name string) (Entry, bool, error) {
-	n, err := content.getTopDirectoryNode()
+	if index, isLogged := content.log.findItem(name); isLogged {
+		entry := content.log[index].getEntry()
+		return entry, !entry.Identity.IsZero(), nil
+	}
+	top, err := content.getTopDirectoryNode()
+	if err != nil {
+		return Entry{}, false, err
+	}
+	return s.lookUpInTree(ctx, top, name)
+}
+
+// lookUpInTree is LookupEntry below n, without a log.
+func (s *Store) lookUpInTree(ctx context.Context, n *directoryNode, name string) (_ Entry, isFound bool, err error) {
 	for err == nil && n.level > 0 {
 		n, err = s.loadDirectoryChild(ctx, &n.children[n.findChild(name)], n.level)
 	}
@@ -51,7 +62,14 @@ func (s *Store) ListEntries(ctx context.Context, content Content, after string, 
 	if limit <= 0 {
 		limit = math.MaxInt
 	}
-	return s.appendEntries(ctx, nil, top, after, limit)
+	log := content.log.skipThrough(after)
+	removedCount := log.countAction(actionRemove)
+	entries, err := s.appendEntries(ctx, nil, top, after, min(limit, math.MaxInt-removedCount)+removedCount)
+	if err != nil || len(log) == 0 {
+		return entries, err
+	}
+	entries = newLeafNode(entries).editLeaf(log.listEdits()).entries
+	return entries[:min(len(entries), limit)], nil
 }
 
 // appendEntries appends the entries below n that follow after, until there are limit entries.
@@ -81,79 +99,3 @@ func (s *Store) appendEntries(ctx context.Context, entries []Entry, n *directory
 	return entries, nil
 }
 
-// diffItem is an entry (parentLevel 0) or an unexpanded subtree, of which entry has only the first name.
-type diffItem struct {
-	entry       Entry
-	subtree     *directoryReference
-	parentLevel uint8
-}
-
-// diffCursor is a stack of the unvisited items of a directory, with the first name on top.
-type diffCursor []diffItem
-
-func (c *diffCursor) pushItems(n *directoryNode) {
-	for _, entry := range slices.Backward(n.entries) {
-		*c = append(*c, diffItem{entry: entry})
-	}
-	for index, child := range slices.Backward(n.children) {
-		*c = append(*c, diffItem{entry: Entry{Name: child.firstName}, subtree: &n.children[index], parentLevel: n.level})
-	}
-}
-
-// popItem removes the first item, and returns it if it is an entry. A subtree is replaced by its items instead.
-func (c *diffCursor) popItem(ctx context.Context, s *Store) (Entry, error) {
-	item := (*c)[len(*c)-1]
-	*c = (*c)[:len(*c)-1]
-	if item.subtree == nil {
-		return item.entry, nil
-	}
-	n, err := s.loadDirectoryChild(ctx, item.subtree, item.parentLevel)
-	if err == nil {
-		c.pushItems(n)
-	}
-	return Entry{}, err
-}
-
-// DiffEntries calls visit, in name order, for each name whose entry differs between two directories. The side that
-// lacks the name is the zero Entry. Subtrees that the directories share are not fetched.
-func (s *Store) DiffEntries(ctx context.Context, from, to Content, visit func(before, after Entry) error) error {
-	var cursors [2]diffCursor
-	for side, content := range [...]Content{from, to} {
-		top, err := content.getTopDirectoryNode()
-		if err != nil {
-			return err
-		}
-		cursors[side].pushItems(top)
-	}
-	for len(cursors[0])+len(cursors[1]) > 0 {
-		// Advance the side with the lower name, or with the taller subtree at one name; both sides on a tie.
-		shouldAdvance := [2]bool{len(cursors[0]) > 0, len(cursors[1]) > 0}
-		if shouldAdvance[0] && shouldAdvance[1] {
-			left, right := cursors[0][len(cursors[0])-1], cursors[1][len(cursors[1])-1]
-			switch {
-			case left.entry.Name != right.entry.Name:
-				shouldAdvance = [2]bool{left.entry.Name < right.entry.Name, right.entry.Name < left.entry.Name}
-			case left.subtree != nil && right.subtree != nil && left.subtree.hash == right.subtree.hash:
-				cursors[0], cursors[1] = cursors[0][:len(cursors[0])-1], cursors[1][:len(cursors[1])-1]
-				continue
-			default:
-				shouldAdvance = [2]bool{left.parentLevel >= right.parentLevel, right.parentLevel >= left.parentLevel}
-			}
-		}
-		var entries [2]Entry
-		for side := range cursors {
-			if shouldAdvance[side] {
-				var err error
-				if entries[side], err = cursors[side].popItem(ctx, s); err != nil {
-					return err
-				}
-			}
-		}
-		if entries[0] != entries[1] {
-			if err := visit(entries[0], entries[1]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}

@@ -17,6 +17,7 @@ const (
 	patchFormatVersion      = 2 // patch nodes, and the roots of files with patches
 	delegationFormatVersion = 3 // the roots of directories with a delegation
 	placementFormatVersion  = 4 // the roots of files with links or an origin
+	logFormatVersion        = 5 // the roots of directories with a log
 )
 
 const (

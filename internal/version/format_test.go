@@ -68,6 +68,10 @@ func getGoldenBlocks(t require.TestingT) (pairs [][2][]byte) {
 	require.NoError(t, err)
 	delegated.Delegation = &Delegation{Address: "w:1", Token: 300, IsRevoked: true}
 	addBlock("504d4c52 03"+goldenRootPrefix+"02"+goldenAttributes+"ac02 02"+goldenInnerNode+"03 773a31 ac02 01", delegated.Encode())
+	delegated.Delegation, delegated.Content = nil, newDirectoryContent(inner, directoryLog{
+		{Entry{"b", id.Identity{0xc1}, KindFile}, false}, {Entry{"c", id.Identity{0xc2}, KindDirectory}, true}, {Entry{Name: "d"}, true}, {Entry{Name: "e"}, true}})
+	addBlock("504d4c52 05"+goldenRootPrefix+"02"+goldenAttributes+"ab02 04"+goldenInnerNode+
+		"04 0162 00"+padHex("c1", 16)+"01 0163 01"+padHex("c2", 16)+"02 0164 02 0165 02", delegated.Encode())
 	linked, err := DecodeRoot(pairs[0][1])
 	require.NoError(t, err)
 	goldenLinkedRoot := "504d4c52 04" + goldenRootPrefix + "01" + goldenAttributes + "02 00 6869"
@@ -122,7 +126,7 @@ func TestDecodersRefuseMalformedBlocks(t *testing.T) {
 		block[headerSize-1] ^= formatVersion ^ patchFormatVersion
 		_, err = reencodeBlock(block)
 		require.Error(t, err, "the other known format version")
-		block[headerSize-1] = placementFormatVersion + 1
+		block[headerSize-1] = logFormatVersion + 1
 		_, err = reencodeBlock(block)
 		require.ErrorIs(t, err, errkind.Unsupported)
 	}

@@ -106,7 +106,7 @@ func (r *Root) Encode() []byte {
 
 // DecodeRoot decodes a root block. The result does not alias block.
 func DecodeRoot(block []byte) (*Root, error) {
-	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion, delegationFormatVersion, placementFormatVersion)
+	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion, delegationFormatVersion, placementFormatVersion, logFormatVersion)
 	r := new(Root)
 	d.readInto(r.Identity[:])
 	d.readInto(r.Parent[:])

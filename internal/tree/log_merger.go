@@ -1,0 +1,134 @@
+package tree
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/storage"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// logMergeTimeout bounds the fetches and stores of one merge.
+const logMergeTimeout = 10 * time.Second
+
+// LogMerger merges the log of a directory that this peer changes without pause. It stores one merge at a time, and a
+// later change commits that once its blocks are durable. It is safe for concurrent use.
+type LogMerger struct {
+	tree      *Tree
+	directory id.Identity
+	lifetime  context.Context
+	stop      context.CancelFunc
+
+	mutex     sync.Mutex
+	isRunning bool
+	lastName  string // of the last merge's range
+	// ready is durable, and in use by no change.
+	ready *storedMerge
+	// inUse has the merge that each running attempt commits.
+	inUse map[*Change]*storedMerge
+}
+
+type storedMerge struct {
+	*version.LogMerge
+	upload storage.Upload
+}
+
+func (m *storedMerge) closeUpload() {
+	if m != nil {
+		m.upload.Close()
+	}
+}
+
+// NewLogMerger returns a merger for the changes of directory. The caller closes it.
+func (t *Tree) NewLogMerger(directory id.Identity) *LogMerger {
+	m := &LogMerger{tree: t, directory: directory, inUse: map[*Change]*storedMerge{}}
+	m.lifetime, m.stop = context.WithCancel(context.Background())
+	return m
+}
+
+// Close abandons the merges that no change uses.
+func (m *LogMerger) Close() {
+	m.stop()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.ready.closeUpload()
+	m.ready = nil
+}
+
+// takeMerge returns the merge that change is to commit with content, or nil.
+func (m *LogMerger) takeMerge(change *Change, content version.Content) *storedMerge {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	merge := m.ready
+	if m.ready = nil; merge == nil || m.inUse[change] != nil || !merge.AppliesTo(content) {
+		merge.closeUpload()
+		return nil
+	}
+	m.inUse[change] = merge
+	return merge
+}
+
+// endAttempt releases the merge of change. After a failure its items are still in the log.
+func (m *LogMerger) endAttempt(change *Change) {
+	if m == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.inUse[change].closeUpload()
+	delete(m.inUse, change)
+}
+
+// startMerge prepares a merge of content, unless another is running or ready. content need not be committed.
+func (m *LogMerger) startMerge(content version.Content) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isRunning || m.ready != nil {
+		return
+	}
+	m.isRunning = true
+	go m.prepareMerge(content, m.lastName)
+}
+
+func (m *LogMerger) prepareMerge(content version.Content, after string) {
+	ctx, cancel := context.WithTimeout(m.lifetime, logMergeTimeout)
+	defer cancel()
+	upload := m.tree.NewUpload()
+	merge, err := m.tree.Versions.PrepareMerge(ctx, upload, content, after)
+	if err == nil {
+		err = upload.Wait(ctx)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isRunning = false; err != nil || m.lifetime.Err() != nil {
+		upload.Close() // A later change starts another merge, or meets the error itself once the log is full.
+		return
+	}
+	m.ready, m.lastName = &storedMerge{merge, upload}, merge.GetLastName()
+}
+
+// editEntries returns the content of a drafted directory with its drafted entries.
+func (c *Change) editEntries(ctx context.Context, drafted *draft) (content version.Content, err error) {
+	tree, content := c.snapshot.tree, drafted.root.Content
+	edits := slices.AppendSeq(make([]version.Entry, 0, len(drafted.entries)), maps.Values(drafted.entries))
+	if !tree.LogsEntries() {
+		return tree.Versions.EditEntries(ctx, c.GetUpload(), content, edits)
+	}
+	if c.Merger == nil || c.Merger.directory != drafted.base.Identity {
+		return tree.Versions.LogEntries(ctx, c.GetUpload(), content, edits, false)
+	}
+	if merge := c.Merger.takeMerge(c, content); merge != nil {
+		c.RequireUpload(merge.upload)
+		if content, err = tree.Versions.ApplyMerge(ctx, c.GetUpload(), content, merge.LogMerge); err != nil {
+			return content, err
+		}
+	}
+	if content, err = tree.Versions.LogEntries(ctx, c.GetUpload(), content, edits, true); err == nil && content.NeedsMerge(len(edits)) {
+		c.Merger.startMerge(content)
+	}
+	return content, err
+}
