@@ -9,7 +9,7 @@ The first runs were of 0f01452. Those with a second figure were repeated on 09e9
 | Finding | In 62e90e5 | State |
 |---|---|---|
 | [`warm` could keep purged blocks](bugs/warm-keeps-purged-blocks.md) | Yes, by its code | Fixed |
-| [Saves wait 1-2 s for paused holders](bugs/saves-wait-for-paused-holders.md) | No | Open |
+| [Saves wait 1-2 s for paused holders](bugs/saves-wait-for-paused-holders.md) | No | Fixed since |
 
 ## Runs
 

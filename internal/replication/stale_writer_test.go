@@ -105,3 +105,14 @@ func TestStaleWriterSavesWhileTheAlwaysOnPeersFail(t *testing.T) {
 		})
 	}
 }
+
+func TestFormerMembersDeclineInsteadOfSubstituting(t *testing.T) {
+	runWithStaleWriter(t, func(t *testing.T, c *cluster, writer *testPeer) {
+		substitutionCount := sumMetric(t, "substitute_writes_total", c.Peers...)
+		hashes := uploadBlocks(t, writer, 20, 100)
+		require.Positive(t, sumMetric(t, "declined_writes_total", c.Peers...))
+		require.Equal(t, substitutionCount, sumMetric(t, "substitute_writes_total", c.Peers...))
+		fewest, _ := getCopyCountRange(c, hashes)
+		require.GreaterOrEqual(t, fewest, 3)
+	})
+}

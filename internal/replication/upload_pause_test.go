@@ -1,14 +1,14 @@
 package replication_test
 
 import (
-	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
-	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestSaveLeavesAPausedHolderSoonAfterOthersHaveResumed(t *testing.T) {
@@ -24,25 +24,26 @@ func TestSaveLeavesAPausedHolderSoonAfterOthersHaveResumed(t *testing.T) {
 	}}, func(t *testing.T, c *cluster) {
 		writer := prepareWriter(t, c)
 		measureSlowestSave := func(pausedIndexes ...int) (slowest time.Duration) {
+			pausedMemberCounts, layout := map[uint32]int{}, bucket.NewLayout(writer.Service.GetBucketBits())
 			for _, index := range pausedIndexes {
+				for _, held := range c.Peers[index].Service.ListHeldBuckets() {
+					pausedMemberCounts[held.Bucket]++
+				}
 				isPaused[index].Store(true)
 				defer isPaused[index].Store(false)
 			}
 			for range 50 {
 				startTime := time.Now()
-				uploadBlocks(t, writer, 1, 1000)
-				slowest = max(slowest, time.Since(startTime))
+				// A copy is late only relative to a synced one, so a block whose members are all paused waits for a second.
+				if hash := uploadBlocks(t, writer, 1, 1000)[0]; pausedMemberCounts[uint32(layout.GetBucket(hash))] < bucket.CopyCount {
+					slowest = max(slowest, time.Since(startTime))
+				}
 			}
 			return slowest
 		}
-		measureSlowestSave(1, 2, 3, 4)
-		time.Sleep(2 * pauseDuration)
-		slowest := measureSlowestSave(5)
-		testenv.ExpectFailure(t, "saves-wait-for-paused-holders", time.Second, func(context.Context) error {
-			if slowest > maxSaveDuration {
-				return fmt.Errorf("the slowest save took %s on the fake clock, the limit is %s", slowest, maxSaveDuration)
-			}
-			return nil
-		})
+		for _, pausedIndexes := range [][]int{{1, 2, 3, 4}, {5}, {6, 7, 8, 9}, {10}} {
+			require.Less(t, measureSlowestSave(pausedIndexes...), maxSaveDuration, "on the fake clock, with the peers %v paused", pausedIndexes)
+			time.Sleep(2 * pauseDuration)
+		}
 	})
 }

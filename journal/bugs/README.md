@@ -50,7 +50,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Blocking readers that each hold another range of the file can starve a waiting writer](readers-of-another-range-starve-a-writer.md) |
 | 3 | [A slow batcher of a directory with many writers is not replaced](slow-batcher-is-not-replaced.md) |
 | 3 | [`rmdir` or `rename` can wait 30 s and get `EIO` after a short outage, beside local changes below its directory](removal-times-out-beside-a-detached-change.md) |
-| 3 | [A save can wait one or two seconds for paused holders](saves-wait-for-paused-holders.md) |
 | 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |

@@ -36,6 +36,19 @@ const (
 	maxBypassBytes = 64 << 10
 )
 
+// ErrNotMember is the result of a store with StoreOptions.RequiresMember at a peer that has left some block's bucket.
+var ErrNotMember = errkind.Unavailable.Errorf("the peer is not a member of the block's bucket")
+
+// StoreOptions are the optional parts of a store.
+type StoreOptions struct {
+	// Receipts are sent by the target afterwards, if it is a member or always on.
+	Receipts map[receipt.Ticket]receipt.Copies
+	// OnDelivery, unless it is nil, may be called once large blocks have arrived and only wait for their sync.
+	OnDelivery func()
+	// RequiresMember makes a target that would be a substitute store nothing.
+	RequiresMember bool
+}
+
 // bypassStoreMethod is replicationpb.StoreMethod on the connection for small messages.
 var bypassStoreMethod = func() *rpc.Method {
 	method := *replicationpb.StoreMethod
@@ -59,7 +72,7 @@ type Config struct {
 // Service stores and confirms copies at any peer, this one included. It is safe for concurrent use.
 type Service struct {
 	Config
-	substituteWrites prometheus.Counter
+	substituteWrites, declinedWrites prometheus.Counter
 	// demandedToken is the token that the last refusal required.
 	demandedToken atomic.Uint32
 }
@@ -68,6 +81,8 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{Config: config, substituteWrites: config.Metrics.NewCounter(prometheus.CounterOpts{
 		Name: "substitute_writes_total", Help: "Writes accepted for a bucket of which this peer is not a member.",
+	}), declinedWrites: config.Metrics.NewCounter(prometheus.CounterOpts{
+		Name: "declined_writes_total", Help: "Writes declined because their sender took this peer for a member of their bucket.",
 	})}
 	rpc.Handle(config.Transport, replicationpb.StoreMethod, s.handleStore)
 	rpc.Handle(config.Transport, replicationpb.ConfirmMethod, s.handleConfirm)
@@ -82,44 +97,53 @@ func (s *Service) GetUploadToken() purgefence.Token {
 
 // StoreAtPeer returns once target has synced blocks and published their buckets.
 func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token) (isSubstitute bool, err error) {
-	return s.StoreWithReceipts(target, blocks, token, nil, nil)
+	return s.StoreWithOptions(target, blocks, token, StoreOptions{})
 }
 
-// StoreWithReceipts is StoreAtPeer, after which target also sends receipts if it is a member or always on. It may
-// call onDelivery, unless that is nil, once large blocks have arrived and only wait for their sync.
-func (s *Service) StoreWithReceipts(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token,
-	receipts map[receipt.Ticket]receipt.Copies, onDelivery func(),
-) (isSubstitute bool, err error) {
+// StoreWithOptions is StoreAtPeer with options.
+func (s *Service) StoreWithOptions(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token, options StoreOptions) (isSubstitute bool, err error) {
 	if s.Lifetime.Err() != nil {
 		return false, peers.ErrClosed
 	}
 	var receiptRequests []*replicationpb.ReceiptRequest
-	for ticket, copies := range receipts {
+	for ticket, copies := range options.Receipts {
 		receiptRequests = append(receiptRequests, &replicationpb.ReceiptRequest{Ticket: ticket.ID[:], LeaderAddress: ticket.LeaderAddress, Copies: uint64(copies)})
 	}
 	if target == s.Peers.Self {
-		if onDelivery != nil {
-			onDelivery()
+		if options.OnDelivery != nil {
+			options.OnDelivery()
+		}
+		if options.RequiresMember && !s.isMemberForAll(blocks) {
+			return false, ErrNotMember
 		}
 		ctx, cancel := context.WithTimeout(s.Lifetime, StoreTimeout)
 		defer cancel()
 		return s.storeAndSendReceipts(ctx, blocks, token, receiptRequests)
 	}
 	request := encodeStoreRequest(target, blocks)
-	request.Receipts, request.PurgeToken = receiptRequests, token.Encode()
+	request.Receipts, request.PurgeToken, request.RequiresMember = receiptRequests, token.Encode(), options.RequiresMember
 	method := replicationpb.StoreMethod
 	if s.Peers.IsBacklogged(target) && request.SizeVT() <= maxBypassBytes {
 		method = bypassStoreMethod
 	}
 	var response replicationpb.StoreResponse
-	if err = s.Peers.CallUntilStalled(s.Lifetime, target, method, request, &response, StoreTimeout, onDelivery); err == nil {
+	if err = s.Peers.CallUntilStalled(s.Lifetime, target, method, request, &response, StoreTimeout, options.OnDelivery); err == nil {
 		target.IsAlwaysOn.Store(response.IsAlwaysOn)
 	}
 	if err == nil && response.RequiredPurgeToken != 0 {
 		s.demandedToken.Store(response.RequiredPurgeToken)
 		return false, purgefence.ErrRefused
 	}
+	if err == nil && response.IsDeclined {
+		return false, ErrNotMember
+	}
 	return response.IsSubstitute, err
+}
+
+func (s *Service) isMemberForAll(blocks []blockstore.Block) bool {
+	return !slices.ContainsFunc(blocks, func(block blockstore.Block) bool {
+		return !s.Holdings.GetState(s.Layout.GetBucket(block.Hash)).IsMember()
+	})
 }
 
 func encodeStoreRequest(target *peers.Peer, blocks []blockstore.Block) *replicationpb.StoreRequest {
@@ -142,7 +166,10 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 		return nil, err
 	}
 	response := &replicationpb.StoreResponse{IsAlwaysOn: s.Peers.Self.IsAlwaysOn.Load()}
-	if len(blocks) > 0 { // an empty request is a probe
+	if request.RequiresMember && !s.isMemberForAll(blocks) {
+		s.declinedWrites.Inc()
+		response.IsDeclined = true
+	} else if len(blocks) > 0 { // an empty request is a probe
 		response.IsSubstitute, err = s.storeAndSendReceipts(ctx, blocks, purgefence.DecodeToken(request.PurgeToken), request.Receipts)
 	}
 	if required := s.Fence.GetRequiredToken(); errors.Is(err, purgefence.ErrRefused) && required != 0 {

@@ -202,13 +202,14 @@ func (x *Block) GetUseReserve() bool {
 }
 
 type StoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Blocks        []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Receipts      []*ReceiptRequest      `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`                              // sent once every block is synced
-	PurgeToken    *uint32                `protobuf:"varint,4,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"` // see package purgefence
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Target         []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Blocks         []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Receipts       []*ReceiptRequest      `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`                                    // sent once every block is synced
+	PurgeToken     *uint32                `protobuf:"varint,4,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`       // see package purgefence
+	RequiresMember bool                   `protobuf:"varint,5,opt,name=requires_member,json=requiresMember,proto3" json:"requires_member,omitempty"` // a target that would be a substitute declines; earlier releases ignore it
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreRequest) Reset() {
@@ -267,6 +268,13 @@ func (x *StoreRequest) GetPurgeToken() uint32 {
 		return *x.PurgeToken
 	}
 	return 0
+}
+
+func (x *StoreRequest) GetRequiresMember() bool {
+	if x != nil {
+		return x.RequiresMember
+	}
+	return false
 }
 
 type ReceiptRequest struct {
@@ -334,6 +342,7 @@ type StoreResponse struct {
 	IsSubstitute       bool                   `protobuf:"varint,1,opt,name=is_substitute,json=isSubstitute,proto3" json:"is_substitute,omitempty"` // the target is not a member of some block's bucket
 	IsAlwaysOn         bool                   `protobuf:"varint,2,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	RequiredPurgeToken uint32                 `protobuf:"varint,3,opt,name=required_purge_token,json=requiredPurgeToken,proto3" json:"required_purge_token,omitempty"` // not zero if the target has refused blocks, because the request's token is lower
+	IsDeclined         bool                   `protobuf:"varint,4,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`                           // the target has stored nothing, because of requires_member
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -387,6 +396,13 @@ func (x *StoreResponse) GetRequiredPurgeToken() uint32 {
 		return x.RequiredPurgeToken
 	}
 	return 0
+}
+
+func (x *StoreResponse) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
 }
 
 type FetchRequest struct {
@@ -1760,23 +1776,26 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vuse_reserve\x18\x04 \x01(\bR\n" +
-	"useReserve\"\xcf\x01\n" +
+	"useReserve\"\xf8\x01\n" +
 	"\fStoreRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.pumalo.replication.BlockR\x06blocks\x12>\n" +
 	"\breceipts\x18\x03 \x03(\v2\".pumalo.replication.ReceiptRequestR\breceipts\x12$\n" +
 	"\vpurge_token\x18\x04 \x01(\rH\x00R\n" +
-	"purgeToken\x88\x01\x01B\x0e\n" +
+	"purgeToken\x88\x01\x01\x12'\n" +
+	"\x0frequires_member\x18\x05 \x01(\bR\x0erequiresMemberB\x0e\n" +
 	"\f_purge_token\"g\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x16\n" +
-	"\x06copies\x18\x03 \x01(\x06R\x06copies\"\x88\x01\n" +
+	"\x06copies\x18\x03 \x01(\x06R\x06copies\"\xa9\x01\n" +
 	"\rStoreResponse\x12#\n" +
 	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\x12 \n" +
 	"\fis_always_on\x18\x02 \x01(\bR\n" +
 	"isAlwaysOn\x120\n" +
-	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\x99\x02\n" +
+	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\x12\x1f\n" +
+	"\vis_declined\x18\x04 \x01(\bR\n" +
+	"isDeclined\"\x99\x02\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +

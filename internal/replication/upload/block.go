@@ -59,6 +59,7 @@ type copyAttempt struct {
 	isAwaitingWindow bool           // the request of a large block has not begun
 	copyBit          receipt.Copies // zero if the target sends no receipt
 	isForMember      bool           // the cached locations listed the target as a member
+	requiresMember   bool           // the target is to decline if it is none; see relocation.go
 }
 
 func (a copyAttempt) isAlwaysOn() bool { return a.target.IsAlwaysOn.Load() }
@@ -82,6 +83,7 @@ type outgoingBlock struct {
 	startTime   time.Duration // when it was put; for a large block, when its first request began
 	isSent      bool
 	isFinished  bool
+	isRelocated bool          // a former member has declined it, and its bucket was located again
 	attempts    []copyAttempt // of the current round
 	syncedCount int
 	hedgeTimer  *time.Timer
@@ -153,12 +155,12 @@ func (b *outgoingBlock) startRoundLocked(resolveErr error) {
 	b.advanceLocked()
 }
 
-// beginCopy returns the block and the bit of its receipt from target, unless it needs no further copy.
-func (b *outgoingBlock) beginCopy(target *peers.Peer) (block blockstore.Block, copyBit receipt.Copies, isNeeded bool) {
+// beginCopy returns the block and its attempt at target, unless it needs no further copy.
+func (b *outgoingBlock) beginCopy(target *peers.Peer) (block blockstore.Block, _ copyAttempt, isNeeded bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.isFinished {
-		return block, 0, false
+		return block, copyAttempt{}, false
 	}
 	attempt := &b.attempts[b.findAttemptLocked(target)]
 	if attempt.isAwaitingWindow {
@@ -167,7 +169,7 @@ func (b *outgoingBlock) beginCopy(target *peers.Peer) (block blockstore.Block, c
 			b.isSent, b.startTime = true, attempt.startTime
 		}
 	}
-	return b.block, attempt.copyBit, true
+	return b.block, *attempt, true
 }
 
 // recordResult is called once for each attempt. isSubstitute is what target answered for the whole request.

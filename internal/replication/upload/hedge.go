@@ -46,11 +46,12 @@ func (a *copyAttempt) getProgressTime(now time.Duration) time.Duration {
 }
 
 // admitHedgeLocked charges the budget for replacing the copy at target. That is free if target is down, if another block has
-// just found it late, or if it is unresponsive although another holder has answered.
+// just found it late, or if another holder has answered while target is unresponsive or still owes the answer for a replaced copy.
 func (b *outgoingBlock) admitHedgeLocked(target *peers.Peer, stalledFor, now time.Duration) bool {
 	uploader := b.upload.uploader
-	return target.WriteBackoff.IsActive(now) || uploader.Peers.IsDown(target) || b.syncedCount > 0 && uploader.Peers.IsUnresponsive(target, stalledFor) ||
-		uploader.retryBudget.TryRetry()
+	_, isLate := uploader.lateTargets.Load(target)
+	return target.WriteBackoff.IsActive(now) || uploader.Peers.IsDown(target) ||
+		b.syncedCount > 0 && (isLate || uploader.Peers.IsUnresponsive(target, stalledFor)) || uploader.retryBudget.TryRetry()
 }
 
 // hedgeLateCopies replaces the copies that have made no progress for hedgeDelay, as far as the budget allows.
@@ -79,6 +80,7 @@ func (b *outgoingBlock) hedgeLateCopies() {
 		case b.admitHedgeLocked(attempt.target, stalledFor, now):
 			attempt.status, hasHedged = copyLate, true
 			attempt.target.WriteBackoff.RecordFailure(now)
+			uploader.lateTargets.Store(attempt.target, nil)
 			uploader.hedgedCopies.Inc()
 		default:
 			nextDelay = min(nextDelay, b.hedgeDelay, rpc.RetryRefillInterval)

@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicas"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -159,26 +160,33 @@ func (uploader *Uploader) runSmallSender(lane *sendLane) {
 	}
 }
 
-// sendBatch makes one request, and reports its result to the blocks. See replicas.Service.StoreWithReceipts for onDelivery.
+// sendBatch makes one request, and reports its result to the blocks. See replicas.StoreOptions for onDelivery.
 func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDelivery func()) {
 	target := lane.target
 	goroutine.GrowStack()
 	blocks := make([]blockstore.Block, 0, len(batch))
-	receipts := map[receipt.Ticket]receipt.Copies{}
+	options := replicas.StoreOptions{Receipts: map[receipt.Ticket]receipt.Copies{}, OnDelivery: onDelivery, RequiresMember: true}
 	token := uploader.Replicas.GetUploadToken()
 	for _, queued := range batch {
-		block, copyBit, isNeeded := queued.beginCopy(target)
+		block, attempt, isNeeded := queued.beginCopy(target)
 		if isNeeded {
-			blocks = append(blocks, block)
+			blocks, options.RequiresMember = append(blocks, block), options.RequiresMember && attempt.requiresMember
 		}
-		if copyBit != 0 {
-			receipts[queued.ticket] |= copyBit
+		if attempt.copyBit != 0 {
+			options.Receipts[queued.ticket] |= attempt.copyBit
 		}
 	}
 	if len(blocks) == 0 {
 		return
 	}
-	isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, token, receipts, onDelivery)
+	isSubstitute, err := uploader.Replicas.StoreWithOptions(target, blocks, token, options)
+	uploader.lateTargets.Delete(target)
+	if errors.Is(err, replicas.ErrNotMember) {
+		for _, queued := range batch {
+			go queued.relocateCopy(target)
+		}
+		return
+	}
 	if err != nil {
 		target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
 	}

@@ -41,8 +41,12 @@ func (t *tailLatency) getDelayLocked(now time.Duration) time.Duration {
 	return time.Duration(float64(t.delay) * math.Exp2(-float64(now-t.updateTime)/float64(tailHalfLife)))
 }
 
-// recordUnnecessaryHedge records that peer has synced a replaced copy after latency.
+// recordUnnecessaryHedge records that peer has synced a replaced copy after latency. No delay would have avoided
+// the hedge of a copy that took longer than maxTailDelay, such as one at a paused peer.
 func (t *tailLatency) recordUnnecessaryHedge(peer *peers.Peer, latency, now time.Duration) {
+	if latency > maxTailDelay {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.samples = slices.DeleteFunc(t.samples, func(sample tailSample) bool { return sample.peer == peer || now-sample.time > 2*tailHalfLife })

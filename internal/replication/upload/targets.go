@@ -23,6 +23,7 @@ func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	trySend := func(target *peers.Peer) bool {
 		if target != nil {
 			attempt := copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isAwaitingWindow: b.lane == largeLane, isForMember: uploader.isCachedMember(b.bucket, target)}
+			attempt.requiresMember = attempt.isForMember && !b.isRelocated
 			counted, b.attempts = append(counted, target), append(b.attempts, attempt)
 			uploader.enqueueBlock(target, b)
 		}

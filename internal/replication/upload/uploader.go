@@ -55,6 +55,7 @@ type Uploader struct {
 	uploadingBytes     atomic.Int64        // the part of those two that is in use
 	localCopyBudget    *semaphore.Weighted // bytes of localCopies in memory
 	openUploads        sync.Map            // set of the *Upload that have a block
+	lateTargets        sync.Map            // set of the *peers.Peer that have answered no store since a copy there was replaced
 	storeLatencies     [laneCount]peers.LatencyEstimator
 	tailLatencies      [laneCount]tailLatency
 	lanes              laneTable
@@ -62,7 +63,7 @@ type Uploader struct {
 
 	uploadedBytes, hedgedCopies, missedAlwaysOnCopies prometheus.Counter
 
-	directoryRefresh singleflight.Group
+	directoryRefresh, relocations singleflight.Group
 }
 
 // New returns an Uploader.
