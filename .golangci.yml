@@ -158,6 +158,8 @@ linters:
           allow:
             - github.com/pumalo/pumalo/internal/bulk
             - github.com/pumalo/pumalo/internal/quantity
+            - github.com/pumalo/pumalo/internal/location
+            - github.com/pumalo/pumalo/internal/policy
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id

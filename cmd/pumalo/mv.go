@@ -49,22 +49,13 @@ func runMove(ctx context.Context, env *environment, arguments []string, options 
 	sources, destination := treePaths[:sourceCount], treePaths[sourceCount]
 	isIntoDirectory := false
 	if !options.isNoTargetDirectory {
-		info, err := peer.Stat(ctx, destination)
 		isDirectoryRequired := sourceCount > 1 || strings.HasSuffix(arguments[sourceCount], "/")
-		isIntoDirectory = err == nil && info.IsDir()
-		if err != nil && (isDirectoryRequired || !errors.Is(err, client.ErrNotFound)) {
+		if isIntoDirectory, err = isTargetDirectory(ctx, peer, destination, isDirectoryRequired); err != nil {
 			return err
 		}
-		if isDirectoryRequired && !isIntoDirectory {
-			return errkind.NotDirectory.Errorf("DESTINATION %q is not a directory", destination)
-		}
 	}
-	sourcesByName := map[string]string{}
-	for _, source := range sources {
-		if other, isUsed := sourcesByName[path.Base(source)]; isUsed {
-			return newUsageError("SOURCE %q would replace SOURCE %q in DESTINATION, because they have the same name", source, other)
-		}
-		sourcesByName[path.Base(source)] = source
+	if err := checkDistinctNames(sources); err != nil {
+		return err
 	}
 	for index, source := range sources {
 		newPath, rename := destination, peer.Rename
@@ -77,6 +68,30 @@ func runMove(ctx context.Context, env *environment, arguments []string, options 
 		if err := rename(ctx, source, newPath); err != nil {
 			return markPartial(err, index)
 		}
+	}
+	return nil
+}
+
+// isTargetDirectory reports whether the DESTINATION of mv or cp is a directory. With isRequired, it fails otherwise.
+func isTargetDirectory(ctx context.Context, peer *client.Client, destination string, isRequired bool) (bool, error) {
+	info, err := peer.Stat(ctx, destination)
+	isDirectory := err == nil && info.IsDir()
+	if err != nil && (isRequired || !errors.Is(err, client.ErrNotFound)) {
+		return false, err
+	}
+	if isRequired && !isDirectory {
+		return false, errkind.NotDirectory.Errorf("DESTINATION %q is not a directory", destination)
+	}
+	return isDirectory, nil
+}
+
+func checkDistinctNames(sources []string) error {
+	sourcesByName := map[string]string{}
+	for _, source := range sources {
+		if other, isUsed := sourcesByName[path.Base(source)]; isUsed {
+			return newUsageError("SOURCE %q would replace SOURCE %q in DESTINATION, because they have the same name", source, other)
+		}
+		sourcesByName[path.Base(source)] = source
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package bulk changes many files below one path in one transaction, for publish, import and restore. It enforces
+// Package bulk changes many files below one path in one transaction, for publish, import, copy and restore. It enforces
 // POSIX permissions, and replaces or removes only the content that its caller has seen.
 package bulk
 
@@ -21,6 +21,9 @@ import (
 
 // ErrDirectoryMoved ends an operation of several steps whose path has stopped naming the directory of its first step.
 var ErrDirectoryMoved = errkind.Stale.Errorf("the directory was renamed, replaced or removed during the operation")
+
+// errDryRun discards the drafts of a dry run.
+var errDryRun = errors.New("dry run")
 
 // Action is what an Entry does to its name.
 type Action uint8
@@ -52,6 +55,8 @@ type Entry struct {
 	// Template has the kind, content and attributes to Put. If it is an earlier version, and so has an Identity, its
 	// attributes also apply to an existing directory.
 	Template *version.Root
+	// Source is the file that a copy takes Template from, which then has no Identity.
+	Source id.Identity
 	// Size is that of a regular file, which is known before Template has its content.
 	Size int64
 	// LinkPath, if not empty, makes the entry a hard link to the file at that path below the batch's path.
@@ -83,12 +88,20 @@ type Batch struct {
 	// Parents has the templates of the missing parents, innermost first. Any other gets ParentMode.
 	Parents    []*version.Root
 	ParentMode uint32
+	// ParentDirectory, if not zero, must be the directory that has the last name of Path.
+	ParentDirectory id.Identity
 	// OpenDirectories is from the Result of the previous batch, whose incomplete directories are the first entries.
 	OpenDirectories []id.Identity
 
 	// Upload, which may be nil, holds the new blocks of the templates. SourceIndex is as in pointer.Transaction.
 	Upload      storage.Upload
 	SourceIndex id.CommitIndex
+	// IsCopy states that the batch has a SourceIndex and is no restore, so that it counts in full against quotas.
+	IsCopy bool
+	// FinalName, if not empty, is an unused name beside the directory at Path, which the batch then renames to it.
+	FinalName string
+	// IsDryRun makes Commit return what it would do, with a zero Index, and change nothing.
+	IsDryRun bool
 	// SkipsRefusals commits the other entries when one is refused, instead of failing.
 	SkipsRefusals bool
 
@@ -165,7 +178,8 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	if top := b.Entries[0]; top.Action == Put && top.Template.Kind == version.KindDirectory &&
-		!top.Base.Identity.IsZero() && top.Base.Identity != target.node.Identity {
+		!top.Base.Identity.IsZero() && top.Base.Identity != target.node.Identity ||
+		!b.ParentDirectory.IsZero() && (target.directory.Identity != b.ParentDirectory || len(target.names) != 1) {
 		return Result{}, fmt.Errorf("%q: %w", b.Path, ErrDirectoryMoved)
 	}
 	// Starting below the parent keeps it out of the read set, so that changes to siblings never conflict.
@@ -182,12 +196,12 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 	_, commit, err := b.Namespace.Update(ctx, b.Credentials, func(change *namespace.Change) error {
 		change.AllowMerges()
 		change.RequireUpload(b.Upload)
-		if change.RequireSource(b.SourceIndex); b.SourceIndex != 0 {
+		if change.RequireSource(b.SourceIndex); b.SourceIndex != 0 && !b.IsCopy {
 			change.MarkAsRestore()
 		}
 		for _, entry := range b.Entries {
 			if entry.Template != nil {
-				change.RequireUnpurged(entry.Template.Identity)
+				change.RequireUnpurged(entry.Template.Identity, entry.Source)
 			}
 		}
 		if err := change.Preload(ctx, identities); err != nil {
@@ -198,9 +212,16 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 			linkedSources:   map[id.Identity]id.Identity{},
 			result:          Result{Refusals: map[int]error{}, CoveredDirectories: map[int]id.Identity{}, CompleteDirectories: map[int]id.Identity{}}}
 		maps.Copy(attempt.linkedSources, b.linkedSources)
-		return attempt.applyEntries(ctx, target)
+		err := attempt.applyEntries(ctx, target)
+		if err == nil && b.FinalName != "" {
+			err = attempt.renameTop(ctx)
+		}
+		if err == nil && b.IsDryRun {
+			err = errDryRun
+		}
+		return err
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errDryRun) {
 		return Result{}, err
 	}
 	attempt.result.Index, b.linkedSources = commit.Index, attempt.linkedSources

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"strings"
 
+	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
@@ -40,6 +43,9 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 		context.AfterFunc(ctx, unpin)
 		encoder := exportEncoder{Request: request, index: index, clusterID: s.ClusterID, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
 		return s.getHistory().Walk(ctx, request, index, location, history.Visitor{Enter: func(pair *history.Pair) error {
+			if strings.HasPrefix(pair.Name, bulk.StagingPrefix) {
+				return fs.SkipDir
+			}
 			event, err := encoder.encodePair(ctx, pair)
 			if err != nil {
 				return err

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -23,6 +24,7 @@ type Server struct {
 	handles       handleTable
 	batchBudget   batchBudget
 	sourceRecords sourceRecordStore
+	stager        *bulk.Stager
 }
 
 var registrations []func(*Server, rpc.Registry)
@@ -65,6 +67,7 @@ func Register(registry rpc.Registry, config Config) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	server := &Server{Config: config, sourceRecords: sourceRecordStore{directory: config.SourceRecordDirectory, clusterID: config.ClusterID}}
+	server.stager = bulk.NewStager(config.Namespace)
 	for _, register := range registrations {
 		register(server, registry)
 	}
@@ -73,6 +76,7 @@ func Register(registry rpc.Registry, config Config) *Server {
 
 // Close waits until every handle is released. The registry must be closed first, which ends its connections.
 func (s *Server) Close() error {
+	s.stager.Close()
 	s.handles.watchers.Wait()
 	return nil
 }

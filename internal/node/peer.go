@@ -207,6 +207,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	if err != nil {
 		return err
 	}
+	api.StartSweeps()
 	p.addCleanup(api.Close)
 	p.addCleanup(socket.Close)
 	if settings.Mount == "" {
