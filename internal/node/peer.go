@@ -80,7 +80,7 @@ func (p *peer) start(ctx context.Context) error {
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
-		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, ReadParts: p.ring.ReadParts, NeedsLease: p.ring.NeedsLease, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
+		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, ReadParts: p.ring.ReadParts, NeedsLease: p.ring.NeedsLease, PrefetchNames: p.ring.PrefetchNames, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
 			RecordsFileParents: p.recordsFileParents, RecordsLinks: p.recordsLinks, SeenIndexes: p.seenIndexes,
 			LogsEntries: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelDirectoryLogs }}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger, Metrics: p.metrics,

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// The first batch is small, so that the files which a task needs first do not wait for all roots.
+	// The first batch of a session is small, so that the files which a task needs first do not wait for all roots.
 	firstBatchFileCount = 32
 	maxBatchFileCount   = 512
 	prefetchTimeout     = 5 * time.Second
@@ -28,6 +28,8 @@ type prefetcher struct {
 	isOutdated atomic.Bool
 	// loadingBytes estimates what has been started and is not yet charged to the task.
 	loadingBytes atomic.Int64
+	// batchFileCount limits the next batch. Only the caller of start uses it.
+	batchFileCount int
 
 	mu sync.Mutex
 	// directories has the node that each directory's path was found to have, which may not exist.
@@ -35,7 +37,7 @@ type prefetcher struct {
 }
 
 func (r *Recorder) newPrefetcher(groupID uint32) *prefetcher {
-	p := &prefetcher{Recorder: r, TaskKey: readahead.TaskKey{GroupID: groupID}, directories: map[string]tree.Node{}}
+	p := &prefetcher{Recorder: r, TaskKey: readahead.TaskKey{GroupID: groupID}, batchFileCount: firstBatchFileCount, directories: map[string]tree.Node{}}
 	if r.GetIndex != nil {
 		p.Index = r.GetIndex()
 	}
@@ -51,9 +53,9 @@ func (p *prefetcher) start(accesses []Access, isEstablished bool) {
 	ctx, cancel := context.WithTimeout(p.service.lifetime, prefetchTimeout)
 	var batches, directoryLoad sync.WaitGroup
 	directoryLoad.Go(func() { p.loadDirectories(ctx, accesses) })
-	for remaining, limit := accesses, firstBatchFileCount; len(remaining) > 0; limit = min(4*limit, maxBatchFileCount) {
+	for remaining := accesses; len(remaining) > 0; p.batchFileCount = maxBatchFileCount {
 		count := 0
-		for fileCount := 0; count < len(remaining) && fileCount < limit; count++ {
+		for fileCount := 0; count < len(remaining) && fileCount < p.batchFileCount; count++ {
 			if isFile(remaining[count]) {
 				fileCount++
 			}

@@ -18,7 +18,9 @@ const (
 	filesPerHit = 2
 	bytesPerHit = 128 << 10
 	// refillHitCount is the number of hits after which a full window moves on.
-	refillHitCount = 32
+	refillHitCount = 128
+	// minBatchRoom is the least room in the budget for which a session loads further files. Each batch costs a ring read.
+	minBatchRoom = 1 << 20
 	// roomPollInterval is how often a session asks the budget again that had no room.
 	roomPollInterval = 5 * time.Millisecond
 	frontierLength   = 64
@@ -96,7 +98,9 @@ func (s *session) run(offered page) {
 		}
 		var room int64
 		if len(s.pending) > 0 {
-			room = s.prefetcher.getRoom()
+			if room = s.prefetcher.getRoom(); room < minBatchRoom {
+				room = 0
+			}
 		}
 		r.mu.Lock()
 		s.isEstablished = offered.isEstablished

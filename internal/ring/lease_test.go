@@ -165,6 +165,17 @@ func TestHoldOutlastsAFailover(t *testing.T) {
 	})
 }
 
+func TestPrefetchedNamesAreHeldWithoutARequestAndDelayNoMove(t *testing.T) {
+	runWithHolder(t, func(h *holder) {
+		held, moved := id.NewIdentity(), id.NewIdentity()
+		h.reader.PrefetchNames([]id.Identity{held, moved})
+		time.Sleep(10 * oneWayDelay)
+		require.Equal(h.t, lease.MaxHold, h.reader.HoldName(held))
+		require.Less(h.t, measureDuration(func() { h.mustCommit(&pointer.Transaction{UnlinkedDirectories: []id.Identity{moved}}) }), lease.MaxHold/4)
+		require.Zero(h.t, h.reader.HoldName(moved), "the move has revoked the lease")
+	})
+}
+
 func TestWatcherIsInvalidatedBeforeAChangeIsAcknowledged(t *testing.T) {
 	for name, change := range map[string]func(h *holder){
 		"another peer's commit": func(h *holder) { h.incrementCounter() },

@@ -67,7 +67,17 @@ func (t *Tree) Preload(ctx context.Context, index id.CommitIndex, identities []i
 	snapshot := t.newOptimisticSnapshot()
 	defer snapshot.returnToPool()
 	snapshot.requiresLeases = true
-	return snapshot.LoadMany(ctx, identities)
+	nodes, err := snapshot.LoadMany(ctx, identities)
+	if t.PrefetchNames != nil {
+		var directories []id.Identity
+		for _, node := range nodes {
+			if node.IsDirectory() {
+				directories = append(directories, node.Identity)
+			}
+		}
+		t.PrefetchNames(directories)
+	}
+	return nodes, err
 }
 
 // IsPreloaded reports whether a Preload of identity would need no request.

@@ -43,6 +43,8 @@ type Config struct {
 	ReadParts func(ctx context.Context, identities []id.Identity, partialReads []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error)
 	// NeedsLease reports whether a ReadCurrent of identity now would save a later one its request. Nil means never.
 	NeedsLease func(identity id.Identity) bool
+	// PrefetchNames, unless it is nil, requests the leases that lookups of directories need. It does not wait.
+	PrefetchNames func(directories []id.Identity)
 	// NewTicket returns a ticket under which holders may confirm a transaction's blocks to the ring leader, or zero. Nil means zero.
 	NewTicket func() receipt.Ticket
 	// RecordsFileParents reports whether every peer keeps the ParentDirectory of a file up to date. Nil means true.

@@ -100,7 +100,7 @@ func (o *outbox) addOffer(key Key, isUrgent bool) {
 
 // queueWant tells w to the sources that do not know it. One in flight shows them that this peer will have it.
 func (p *planner[Item]) queueWant(w *want[Item]) {
-	if p.sources&^w.sentTo == 0 || w.transfer != nil && w.transfer.neighbor != nil {
+	if p.sources&^w.sentTo == 0 || w.transfer != nil && w.transfer.neighbor != nil || p.getGuessCandidates(w) != 0 {
 		return
 	}
 	for n := range p.neighbors.iterate(p.sources &^ w.sentTo) {

@@ -14,8 +14,6 @@ const (
 	// A source that has offered nothing for replacementAge gives way to a new one, and after neighborLifetime it is none.
 	replacementAge   = time.Second
 	neighborLifetime = 10 * time.Second
-	// likelyDuration is how long a source is asked for blocks that it has not offered, after it was named or had them.
-	likelyDuration = 2 * time.Second
 	// failureDelay is how long a neighbor is not asked after a request to it has failed.
 	failureDelay = time.Second
 	// A source that answers later than the mean is spared the blocks that can wait, for busyFactor times the difference.
@@ -42,8 +40,9 @@ type neighbor struct {
 	// contactTime is when it was named or last sent a message, and offerTime when it became a source or last offered a block.
 	contactTime, offerTime time.Duration
 
-	budget, pendingBytes, lateCount                int
-	latency, retryTime, busyEndTime, likelyEndTime time.Duration
+	budget, pendingBytes, lateCount int
+	latency, retryTime, busyEndTime time.Duration
+	guessState
 	outbox
 }
 
@@ -64,13 +63,6 @@ func (n *neighbor) adjustBudget(size int, queueingDelay time.Duration) {
 		n.budget = max(n.budget-size/2, minSourceBudget)
 	} else if n.pendingBytes+size >= n.budget {
 		n.budget = min(n.budget+size/4, maxSourceBudget)
-	}
-}
-
-// recordGuess keeps n a likely source if it had a quarter of the blocks.
-func (n *neighbor) recordGuess(now time.Duration, servedCount, requestedCount int) {
-	if n.likelyEndTime = 0; 4*servedCount >= requestedCount {
-		n.likelyEndTime, n.offerTime = now+likelyDuration, now
 	}
 }
 
@@ -95,16 +87,6 @@ func (t *neighborTable) getSources(now time.Duration) neighborSet {
 		}
 	}
 	return t.sources
-}
-
-// getLikelySources returns the sources that have probably read what this peer reads next.
-func (t *neighborTable) getLikelySources(now time.Duration) (likely neighborSet) {
-	for source := range t.iterate(t.sources) {
-		if now < source.likelyEndTime {
-			likely |= source.bit
-		}
-	}
-	return likely
 }
 
 // recordNaming notes that reader has requested a block that this peer requests too.
@@ -168,7 +150,7 @@ func (s *Scheduler[Item]) findNeighbor(now time.Duration, peer *peers.Peer) *nei
 	added := &neighbor{peer: peer, bit: 1 << index, contactTime: now, budget: minSourceBudget, latency: s.window.meanLatency / 2}
 	t.slots[index], t.sources = added, t.sources&^added.bit
 	for _, w := range s.byRequest {
-		w.offeredBy, w.sentTo = w.offeredBy&^added.bit, w.sentTo&^added.bit
+		w.offeredBy, w.sentTo, w.guessedAt = w.offeredBy&^added.bit, w.sentTo&^added.bit, w.guessedAt&^added.bit
 	}
 	return added
 }

@@ -10,10 +10,11 @@ type planner[Item any] struct {
 	*Scheduler[Item]
 	Plan[Item]
 	// awaitsBatchRoom holds small blocks back until enough fit into the budget to share requests to their holders.
-	awaitsBatchRoom                        bool
-	seedRoom                               int
-	now, spread                            time.Duration
-	sources, available, responsive, likely neighborSet
+	awaitsBatchRoom                bool
+	seedRoom                       int
+	now, spread                    time.Duration
+	sources, available, responsive neighborSet
+	likely, proven                 neighborSet
 }
 
 // getSpread returns the spread that applies to w.
@@ -35,17 +36,14 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 	if candidates == 0 && w.urgency > Later {
 		candidates = w.offeredBy & p.responsive
 	}
-	switch {
+	switch guessCandidates := p.getGuessCandidates(w); {
 	case hasBudget && candidates != 0:
 		source := p.neighbors.chooseSource(candidates, w.size)
 		if p.addToTransfer(w, source, false); source.pendingBytes >= source.budget {
 			p.available &^= source.bit
 		}
-	case hasBudget && p.shouldGuess(w):
-		if source := p.neighbors.chooseSource(p.likely, w.size); source.pendingBytes < source.budget {
-			w.wasGuessed = true
-			p.addToTransfer(w, source, false)
-		}
+	case hasBudget && guessCandidates != 0:
+		p.planGuess(w, guessCandidates)
 	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0 && (p.crowd.isLarge || w.size >= maxTransferBytes):
 	case w.urgency == Later && w.size < maxTransferBytes && spread == 0 && p.awaitsBatchRoom:
 	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
@@ -87,12 +85,6 @@ func (p *planner[Item]) isCommon(w *want[Item], source *neighbor) bool {
 	return w.size >= maxTransferBytes && 100*(w.offeredBy|source.bit).count() >= commonPercent*p.sources.count()
 }
 
-// shouldGuess reports whether w is requested from a source that has not offered it. That takes one round trip for a whole
-// batch of small blocks, whose holders would each need a request, and often a connection.
-func (p *planner[Item]) shouldGuess(w *want[Item]) bool {
-	return p.likely != 0 && p.getSpread(w) == 0 && w.size < maxTransferBytes && w.urgency != Awaited && !w.wasGuessed && w.declineCount == 0 && w.holderTransfer == nil
-}
-
 // expectsOffer reports whether w waits for the sources before it goes to its holders. Outside a crowd nothing does.
 func (p *planner[Item]) expectsOffer(w *want[Item]) bool {
 	return p.sources != 0 && (p.getSpread(w) > 0 || w.declineCount > 0)
@@ -107,7 +99,8 @@ func (p *planner[Item]) canExtend(t *Transfer[Item], w *want[Item]) bool {
 	if t.neighbor == nil { // The requests are split by holder later, so small blocks stay in one transfer.
 		return t.size < maxTransferBytes || max(w.size, t.wants[0].size) < maxTransferBytes
 	}
-	return len(t.wants) < maxTransferCount && (t.size < maxTransferBytes || t.size < maxRunBytes && p.isCommon(w, t.neighbor))
+	isBundle := t.isGuess && t.neighbor.isProven && w.size < maxTransferBytes
+	return len(t.wants) < maxTransferCount && (t.size < maxTransferBytes || t.size < maxBundleBytes && isBundle || t.size < maxRunBytes && p.isCommon(w, t.neighbor))
 }
 
 // addToTransfer has w requested from source, or from its holders if that is nil.

@@ -87,10 +87,10 @@ type want[Item any] struct {
 	order time.Duration
 	seeding
 
-	offeredBy, sentTo     neighborSet
-	transfer              *Transfer[Item] // nil unless one is on time
-	holderTransfer        *Transfer[Item] // not nil while the holders have neither answered nor declined
-	isRemoved, wasGuessed bool
+	offeredBy, sentTo, guessedAt neighborSet
+	transfer                     *Transfer[Item] // nil unless one is on time
+	holderTransfer               *Transfer[Item] // not nil while the holders have neither answered nor declined
+	isRemoved                    bool
 }
 
 type wantList[Item any] struct {
@@ -235,7 +235,8 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 		Scheduler: s, Plan: Plan[Item]{WakeTime: Never, LateCount: previousCount - len(s.transfers)}, now: now, spread: s.crowd.getSpread(now), sources: s.neighbors.getSources(now),
 		available: s.neighbors.getAvailable(now), responsive: s.neighbors.getResponsive(now),
 	}
-	p.likely = s.neighbors.getLikelySources(now) & p.responsive
+	likely, proven := s.neighbors.getLikelySources(now)
+	p.likely, p.proven = likely&p.responsive, proven&p.responsive
 	p.seedRoom = s.crowd.getSeedLimit(now)
 	for _, t := range s.transfers {
 		if t.neighbor == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 // The kernel cannot safely be made to drop a directory's cached entry, so its peer would have to delay every call in the
@@ -42,6 +43,20 @@ func (c *Cache) HoldName(directory id.Identity) time.Duration {
 	leased.lastUse, leased.holdExpiry = now, min(now+MaxHold, c.expiry)
 	c.sessionHoldExpiry = max(c.sessionHoldExpiry, leased.holdExpiry)
 	return leased.holdExpiry - now
+}
+
+// PrefetchNames requests the leases on the names of directories in one read in the background, which saves HoldName a read
+// for each. It holds none of them, so it delays no move.
+func (c *Cache) PrefetchNames(directories []id.Identity) {
+	var keys []id.Identity
+	for _, directory := range directories {
+		if key := getNameKey(directory); c.NeedsLease(key) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) > 1 {
+		go c.read(keys[:min(len(keys), ringpb.MaxQueryIdentities)])
+	}
 }
 
 func (c *Cache) requestName(key id.Identity, holdExpiry time.Duration) {

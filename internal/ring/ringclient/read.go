@@ -86,6 +86,9 @@ func (c *Client) HoldName(directory id.Identity) time.Duration {
 	return c.leases.HoldName(directory)
 }
 
+// PrefetchNames is lease.Cache.PrefetchNames.
+func (c *Client) PrefetchNames(directories []id.Identity) { c.leases.PrefetchNames(directories) }
+
 // WatchPointer is lease.Cache.WatchPointer.
 func (c *Client) WatchPointer(identity id.Identity, version id.Version, watcherID uint64, invalidate func()) time.Duration {
 	return c.leases.WatchPointer(identity, version, watcherID, invalidate)
