@@ -65,3 +65,11 @@ The assertions on real time are promises of progress, so a longer wait for their
 | `TestTrafficWithoutFaults` | Two runs of two | The test: a new assertion required a block from a neighbor, and seven peers form no crowd unless a fault forces one. `TestCrowdWithFaultyNeighbors` waits for such blocks |
 | `TestProfileFollowsAReplacedDirectory` | Every seed | The product: a directory that had just been filled counted as busy, and was leased in parts. Making the test wait was the wrong fix: the benchmark's just-published loads had slowed too |
 | `TestBlockThatIsCorruptedInTransitIsRejected` | 1 of 6 seeds | The test: a reader now keeps to the holders that have answered, and never asked the two corrupt ones. The first two that it asks are now the corrupt ones |
+
+## A failure after three passes
+
+088713a passed three full runs and failed the fourth, on a slower machine, in `TestCommittedVersionsStayReadableWithoutARingMajority`. Beside other load it failed once in 24 runs, with
+"this peer has seen commits that no reachable ring member has".
+
+A member stored its commit index only with the next entry, also at an orderly stop. So a minority restarted without its last commit. The test made two more commits to get around that, and failed
+whenever the reading peer had seen the last of those. A stopping member now stores the index, and the test no longer needs the extra commits.

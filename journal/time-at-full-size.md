@@ -234,3 +234,5 @@ The just-published small shot is a regression that [we have not traced](readahea
 ## 088713a on 495 machines
 
 Only 495 machines made tasks of 62e90e5 fail. The question: does the peak hold there now, with all 30,000 saves a second, and what limits it that 245 machines did not show?
+
+The question for 32 machines afterwards: where does a tile's time go on real links, and what do more scheduler threads or a paced sender change?

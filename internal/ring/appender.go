@@ -2,6 +2,7 @@ package ring
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -68,6 +69,11 @@ func (r *replica) appendEntries() {
 			callback()
 		}
 		r.finishAppend(messages)
+	}
+	if errors.Is(context.Cause(r.lifetime), errShutDown) && logState.Commit > r.log.GetState().Commit {
+		if err := r.log.Append(nil, logState); err != nil {
+			r.config.Logger.Warn("ring member cannot store its commit index", "error", err)
+		}
 	}
 }
 

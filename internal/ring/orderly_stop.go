@@ -22,9 +22,13 @@ type sealState struct {
 	problem   error
 }
 
-// Shutdown is Close, and also seals the disk, so that a bare majority can restart after a reboot.
+// errShutDown is the cause of a lifetime that Shutdown has ended.
+var errShutDown = fmt.Errorf("%w by a shutdown", errClosed)
+
+// Shutdown is Close, and also stores the commit index and seals the disk. After a reboot a bare majority can then restart,
+// and a minority still has every commit that it had applied.
 func (s *Server) Shutdown() error {
-	s.endLifetime(errClosed)
+	s.endLifetime(errShutDown)
 	s.supervisor.Wait()
 	var err error
 	if s.sealKeeper != nil && s.lastMark.ClusterID == s.sealKeeper.ClusterID && s.lastMark.MemberID == s.sealKeeper.MemberID {

@@ -314,6 +314,21 @@ func TestLastKnownIsReadFromARebootedMinority(t *testing.T) {
 	})
 }
 
+func TestStoppedMemberRestartsWithEveryAppliedCommit(t *testing.T) {
+	runWithRing(t, fiveMembers, func(f *fixture) {
+		last := f.incrementCounter()
+		time.Sleep(20 * time.Millisecond)
+		for _, member := range f.Members[1:] {
+			member.Kill()
+		}
+		f.Members[0].Stop()
+		f.Members[0].Start()
+		lastKnown, err := f.NewClient(nil).GetLastKnown(f.newContext())
+		require.NoError(f.t, err)
+		require.Equal(f.t, last, lastKnown)
+	})
+}
+
 func TestMajorityCommitsOnlyAfterTheStandbysLeases(t *testing.T) {
 	runInSync(t, withWitnesses, func(f *fixture) {
 		victims := f.selectVictims(3, true)

@@ -70,7 +70,7 @@ func TestCallsWaitThroughAnOutageShorterThanTheTimeout(t *testing.T) {
 func TestSnapshotsAreReadableFromARebootedMinority(t *testing.T) {
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Ring: 5, Peers: 3})
 	sh.MustRun(`echo saved | pumalo put - /f; pumalo snapshot create review`)
-	waitUntilCommitsAreStored(t, cluster)
+	testcluster.WaitUntil(t, func() error { return checkMembersAreCurrent(t, cluster) })
 	require.NoError(t, cluster.Down(t.Context()))
 	cluster.Restart("ring4", "ring5", "peer1", "peer2", "peer3")
 	require.Equal(t, "verifying", cluster.GetRingStatus().Members[3].State)
@@ -91,7 +91,7 @@ func TestCommittedVersionsStayReadableWithoutARingMajority(t *testing.T) {
 	cluster, writer := testshell.StartCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 2})
 	saved := testshell.DecodeOutput[versionJSON](writer, `head -c 3000000 /dev/urandom >local; mkdir "$A/d"; cp local "$A/d/f"
 		pumalo snapshot create approved >/dev/null; pumalo stat /d/f --json`)
-	waitUntilCommitsAreStored(t, cluster)
+	testcluster.WaitUntil(t, func() error { return checkMembersAreCurrent(t, cluster) })
 	cluster.Kill("ring1", "ring2", "ring3")
 	cluster.Restart("ring4", "ring5")
 
@@ -116,16 +116,6 @@ func TestCommittedVersionsStayReadableWithoutARingMajority(t *testing.T) {
 
 	cluster.Kill("ring2", "ring4", "ring5")
 	sh.WithSocket(cluster.GetNode("peer3").Socket).MustRun(`pumalo get --version $VERSION | cmp local`)
-}
-
-// waitUntilCommitsAreStored returns once every member would apply the earlier commits after a restart. A member stores its
-// commit index with the following entry.
-func waitUntilCommitsAreStored(t *testing.T, cluster *testcluster.Cluster) {
-	for _, name := range []string{"/first", "/second"} {
-		testcluster.WaitUntil(t, func() error { return checkMembersAreCurrent(t, cluster) })
-		require.Zero(t, cluster.Run("peer1", "mkdir", name).ExitCode)
-	}
-	testcluster.WaitUntil(t, func() error { return checkMembersAreCurrent(t, cluster) })
 }
 
 // checkMembersAreCurrent fails while a ring member has not applied a commit that preceded the call.
