@@ -28,13 +28,7 @@ func GetDirectories(root *version.Root) []id.Identity {
 }
 
 // IsComplete reports whether GetDirectories accounts for every name.
-func IsComplete(root *version.Root) bool {
-	var nameCount uint32
-	for _, link := range root.Links {
-		nameCount += link.NameCount
-	}
-	return !root.ParentDirectory.IsZero() || nameCount >= root.LinkCount
-}
+func IsComplete(root *version.Root) bool { return root.RecordsAllNames() }
 
 func getLinks(root *version.Root) []version.Link {
 	if !root.ParentDirectory.IsZero() {

@@ -91,6 +91,9 @@ func (c *Change) GetResult(identity id.Identity) tree.Node { return c.drafts.Get
 // GetTime returns the change time of every version of the transaction.
 func (c *Change) GetTime() time.Time { return c.drafts.Time }
 
+// SetMessage sets tree.Change.Message.
+func (c *Change) SetMessage(message string) { c.drafts.Message = message }
+
 // AllowMerges is tree.Change.AllowMerges.
 func (c *Change) AllowMerges() { c.drafts.AllowMerges() }
 

@@ -304,4 +304,5 @@ func (c *Change) unlink(target Location) {
 		c.drafts.Modify(target.Node).LinkCount--
 		c.removeEntry(target)
 	}
+	c.drafts.RecordRemoval(target.Parent, target.Name)
 }

@@ -40,6 +40,7 @@ func (p *process) startMember() error {
 	gate := &enrollment.LevelGate{Transport: p.endpoint}
 	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics, ringConfig.Now = gate, p.logger, p.metrics, p.readWallClock
 	ringConfig.AllowsInSyncSets = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelWitnesses }
+	ringConfig.AllowsFeed = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelChangeFeed }
 	ringConfig.AllowsSeals = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelSeals }
 	if ringConfig.RuntimeDirectory, err = prepareRuntimeDirectory(p.config.Ring.RuntimeDirectory); err != nil {
 		return err

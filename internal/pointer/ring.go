@@ -38,6 +38,8 @@ type Retained struct {
 // seconds of the start of an outage if current reads continue, and otherwise once that has lasted for the peer's timeout.
 // CheckMajority and the reads of records instead follow the OutagePolicy of ctx.
 type Ring interface {
+	Feed
+
 	// Read returns the current pointers of identities, all as of the returned index. It is linearizable: it
 	// reflects every commit that was acknowledged before the call. identities may be empty. It needs a majority, or a
 	// member that the witnesses confirm to have every commit.

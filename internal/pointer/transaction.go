@@ -38,6 +38,10 @@ type Transaction struct {
 	// waits until no workstation's kernel has that name cached.
 	UnlinkedDirectories []id.Identity
 
+	// Directories has each swapped directory, and each that has a name of a swapped file, once. It is empty if they are not all
+	// known. The change feed filters by them.
+	Directories []id.Identity
+
 	// EntryChanges, at most one for each of Swaps and in their order, keep the leases on other parts of their directories.
 	EntryChanges []EntryChange
 

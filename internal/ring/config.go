@@ -48,6 +48,8 @@ type Config struct {
 	AllowsInSyncSets func() bool
 	// AllowsSeals reports the same for seals. Nil means true.
 	AllowsSeals func() bool
+	// AllowsFeed reports whether every member records the change feed, and every peer reads annotated roots. Nil means true.
+	AllowsFeed func() bool
 	// LeaseClock times the leases of a standby. Nil means lease.ReadBootTime.
 	LeaseClock lease.Clock
 
@@ -66,6 +68,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.AllowsSeals == nil {
 		c.AllowsSeals = func() bool { return true }
+	}
+	if c.AllowsFeed == nil {
+		c.AllowsFeed = func() bool { return true }
 	}
 	if c.LeaseClock == nil {
 		c.LeaseClock = lease.ReadBootTime

@@ -30,6 +30,7 @@ func (s *Server) registerHandlers() {
 	} {
 		registerHandler(s, method, handle.answerQuery)
 	}
+	registerHandler(s, ringpb.MethodReadFeed, (*replica).readFeed)
 	registerHandler(s, ringpb.MethodEndReservation, (*replica).endReservation)
 	registerHandler(s, ringpb.MethodKeepAlive, (*replica).answerKeepAlive)
 	registerHandler(s, ringpb.MethodPoll, (*replica).answerPoll)

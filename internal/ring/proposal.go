@@ -139,7 +139,7 @@ func (r *replica) proposeLocked() bool {
 		lastIndex-r.status.commit >= maxUncommittedProposals || lastIndex-r.applier.applied.Index >= maxUnappliedProposals {
 		return false
 	}
-	entry := &ringpb.Entry{}
+	entry := &ringpb.Entry{StartsFeed: r.config.AllowsFeed()}
 	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked(), r.config.Now().UnixNano())
 	if entry.InSyncSet, current.nextSet = current.nextSet, nil; entry.InSyncSet != nil {
 		entry.InSyncSet.LogTerm, entry.InSyncSet.LogIndex = current.term, lastIndex+1

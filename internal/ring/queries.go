@@ -26,7 +26,7 @@ func (r *replica) newHeader() *ringpb.Header {
 		ClusterId: r.clusterID, MemberId: r.memberID, Term: current.term, IsLeader: current.isLeader, IsCurrent: current.isCurrent(),
 		MembershipVersion: r.store.GetMembership().Version, CommitIndex: uint64(summary.CommitIndex), CommitUnixNano: summary.CommitUnixNano,
 		ElapsedNanoseconds: int64(summary.Elapsed), Epoch: uint32(summary.Epoch), RetentionNanoseconds: int64(summary.Retention),
-		UnixNano: summary.UnixNano, IsStandby: current.isStandby, HasUndecided: current.hasUndecided,
+		UnixNano: summary.UnixNano, IsStandby: current.isStandby, HasUndecided: current.hasUndecided, HasFeed: summary.HasFeed,
 	}
 }
 

@@ -28,6 +28,8 @@ type Author struct {
 type Change struct {
 	// Author is recorded in the versions that Create and Modify draft from now on.
 	Author Author
+	// Message describes the transaction in the change feed. It needs pointer.Feed.HasFeed.
+	Message string
 	// Time is the change time of every version of this transaction.
 	Time time.Time
 	// Transaction accepts RecordWrites, Operations, extra Conditions, a SourceIndex and an older Epoch.
@@ -60,6 +62,8 @@ type draft struct {
 	root    *version.Root // nil: deleted
 	entries map[string]version.Entry
 	result  Node // set by the commit
+	// removals has what RecordRemoval was given.
+	removals []version.Removal
 	// keepsOtherParts, which the commit sets, reports a directory whose permissions and other entries are those of base.
 	keepsOtherParts bool
 }
@@ -239,7 +243,7 @@ func (c *Change) GetResult(identity id.Identity) Node {
 }
 
 func (c *Change) stamp(root *version.Root) {
-	root.ChangeTime, root.Author, root.Host = c.Time, c.Author.User, c.Author.Host
+	root.ChangeTime, root.Author, root.Host, root.Annotation = c.Time, c.Author.User, c.Author.Host, nil
 }
 
 func (c *Change) addDraft(drafted *draft) *draft {
@@ -295,6 +299,8 @@ func (c *Change) buildTransaction(ctx context.Context) error {
 	if size := len(c.order) + len(c.snapshot.identities); size > 2*pointer.MaxTransactionSize {
 		return errkind.TooLarge.Errorf("the change writes %d files and directories and reads %d; the limit is %d", len(c.order), len(c.snapshot.identities), pointer.MaxTransactionSize)
 	}
+	c.annotateDrafts()
+	c.Transaction.Directories = c.listChangedDirectories()
 	if count := len(c.order); count > 0 && count <= maxCorkedDrafts {
 		c.GetUpload().Cork()
 		defer c.uncorkUpload()

@@ -49,7 +49,7 @@ func (d *draft) changesOnlyEntries() bool {
 func encodePermissions(root version.Root) []byte {
 	root.Sequence, root.ContentSequence, root.Parent, root.Replaced = 0, 0, id.Version{}, id.Version{}
 	root.ModifyTime, root.ChangeTime, root.Author, root.Host = time.Time{}, time.Time{}, "", ""
-	root.Content, root.LinkCount = version.Content{}, 0
+	root.Content, root.LinkCount, root.Annotation = version.Content{}, 0, nil
 	return root.Encode()
 }
 

@@ -70,7 +70,7 @@ func newDecoder(block []byte, magic, blockType string, formatVersions ...byte) *
 	switch {
 	case !hasMagic(block, magic):
 		d.fail("the block does not start with %q", magic)
-	case !slices.Contains(formatVersions, block[len(magic)]):
+	case !slices.Contains(formatVersions, getBlockFormatVersion(block)):
 		d.err = errkind.Unsupported.Errorf("%s has format version %d, and this release reads only versions %d: upgrade pumalo",
 			blockType, block[len(magic)], formatVersions)
 	default:

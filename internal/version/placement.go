@@ -28,6 +28,15 @@ func (r *Root) GetOrigin() Origin {
 	return Origin{r.Identity, r.ContentSequence}
 }
 
+// RecordsAllNames reports whether ParentDirectory or Links accounts for every name.
+func (r *Root) RecordsAllNames() bool {
+	var nameCount uint32
+	for _, link := range r.Links {
+		nameCount += link.NameCount
+	}
+	return !r.ParentDirectory.IsZero() || nameCount >= r.LinkCount
+}
+
 func (r *Root) hasPlacement() bool { return len(r.Links) > 0 || r.Origin != (Origin{}) }
 
 // appendPlacement encodes Links and Origin, unless r has neither:

@@ -51,6 +51,9 @@ type Root struct {
 	// Origin lasts as long as the restored content.
 	Origin Origin
 
+	// Annotation is nil in most roots.
+	Annotation *Annotation
+
 	// IsLost marks the result of NewPlaceholder and its copies, which cannot be stored.
 	IsLost bool
 
@@ -80,6 +83,7 @@ func (r *Root) HasSameAttributes(other *Root) bool {
 //	sequence | content sequence | kind | mode | uid | gid | link count | device                (uvarints)
 //	access, modify and change time                              (each 8 bytes of seconds, 4 of nanoseconds)
 //	author | host | xattr count | (name | value)...                       (uvarint length, then the bytes)
+//	annotation, between host and xattr count, if it is flagged                  (see Annotation.appendTo)
 //	content                                                                        (see Content.appendTo)
 //	delegation, in format version 3                                             (see Delegation.appendTo)
 //	links and origin, in format version 4                                      (see Root.appendPlacement)
@@ -96,7 +100,7 @@ func (r *Root) Encode() []byte {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	buffer = appendTime(appendTime(appendTime(buffer, r.AccessTime), r.ModifyTime), r.ChangeTime)
-	buffer = appendBytes(appendBytes(buffer, r.Author), r.Host)
+	buffer = r.Annotation.appendTo(appendBytes(appendBytes(buffer, r.Author), r.Host))
 	buffer = binary.AppendUvarint(buffer, uint64(len(r.Xattrs)))
 	for _, xattr := range r.Xattrs {
 		buffer = appendBytes(appendBytes(buffer, xattr.Name), xattr.Value)
@@ -121,16 +125,17 @@ func DecodeRoot(block []byte) (*Root, error) {
 	r.AccessTime, r.ModifyTime, r.ChangeTime = d.readTime(), d.readTime(), d.readTime()
 	r.Author = string(d.readBytes("author length", len(block)))
 	r.Host = string(d.readBytes("host length", len(block)))
+	r.Annotation = d.readAnnotation()
 	r.Xattrs = d.readXattrs()
 	r.Content = d.readContent(r.Kind)
-	if d.err == nil && block[len(rootMagic)] == delegationFormatVersion && r.Kind == KindDirectory {
+	if d.err == nil && getBlockFormatVersion(block) == delegationFormatVersion && r.Kind == KindDirectory {
 		r.Delegation = d.readDelegation()
 	}
-	if d.err == nil && block[len(rootMagic)] == placementFormatVersion && r.Kind != KindDirectory {
+	if d.err == nil && getBlockFormatVersion(block) == placementFormatVersion && r.Kind != KindDirectory {
 		d.readPlacement(r)
 	}
-	if d.err == nil && block[len(rootMagic)] != r.getFormatVersion() {
-		d.fail("format version is %d, and the content has version %d", block[len(rootMagic)], r.getFormatVersion())
+	if d.err == nil && getBlockFormatVersion(block) != r.getFormatVersion() {
+		d.fail("format version is %d, and the content has version %d", getBlockFormatVersion(block), r.getFormatVersion())
 	}
 	if err := d.finish(); err != nil {
 		return nil, err

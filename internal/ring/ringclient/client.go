@@ -71,6 +71,7 @@ type Client struct {
 	discovery discovery
 	reads     readQueue
 	commits   commitQueue
+	feed      feedSource
 	leases    *lease.Cache
 
 	retries, leaderConfirmations, leasedReads, standbyReads prometheus.Counter
@@ -138,6 +139,9 @@ func (c *Client) GetRetention() time.Duration { return time.Duration(c.retention
 func (c *Client) observeHeader(header *ringpb.Header) {
 	if retention := header.GetRetentionNanoseconds(); retention > 0 && retention != c.retention.Load() && header.CommitIndex >= c.commitIndex.Load() {
 		c.retention.Store(retention)
+	}
+	if header.GetHasFeed() && !c.HasFeed() {
+		c.feed.isStarted.Store(true)
 	}
 	storeMaximum(&c.epoch, uint64(header.GetEpoch()))
 	storeMaximum(&c.elapsedNanoseconds, uint64(header.GetElapsedNanoseconds()))

@@ -33,18 +33,41 @@ func (c *Client) queryAnyMember(ctx context.Context, method *rpc.Method, query *
 	if method.Bulk {
 		timeout = bulkMemberTimeout
 	}
-	for pass := 0; ; pass++ {
-		answer, err := c.queryEachMember(ctx, method, query, timeout<<min(pass, maxTimeoutDoubling))
-		if !isRetryable(err) {
-			return answer, err
+	var answer *ringpb.Answer
+	err := c.repeatPasses(ctx, query.MinimumIndex, timeout, func(timeout time.Duration) error {
+		addresses := c.discovery.getAddresses()
+		position, err := c.callEachMember(ctx, addresses, timeout, func(ctx context.Context, address string) (*ringpb.Header, error) {
+			answer = &ringpb.Answer{}
+			err := c.config.Transport.Call(ctx, address, method, query, answer)
+			return answer.Header, err
+		})
+		if position > 0 {
+			c.discovery.mutex.Lock()
+			c.discovery.preferAddressLocked(addresses[position])
+			c.discovery.mutex.Unlock()
 		}
-		if query.MinimumIndex > c.commitIndex.Load() && !errors.Is(err, context.DeadlineExceeded) {
-			if err := c.checkNotFuture(ctx, query.MinimumIndex); err != nil {
-				return nil, err
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// repeatPasses calls runPass, with a growing timeout for each member, until one that has applied minimumIndex has answered.
+func (c *Client) repeatPasses(ctx context.Context, minimumIndex uint64, timeout time.Duration, runPass func(timeout time.Duration) error) error {
+	for pass := 0; ; pass++ {
+		err := runPass(timeout << min(pass, maxTimeoutDoubling))
+		if !isRetryable(err) {
+			return err
+		}
+		if minimumIndex > c.commitIndex.Load() && !errors.Is(err, context.DeadlineExceeded) {
+			if err := c.checkNotFuture(ctx, minimumIndex); err != nil {
+				return err
 			}
 		}
 		if err := c.waitForNextPass(ctx, pass, err); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -73,35 +96,32 @@ func (c *Client) waitForNextPass(ctx context.Context, pass int, passErr error) e
 	return nil
 }
 
-// queryEachMember prefers a member's own error to a transport failure.
-func (c *Client) queryEachMember(ctx context.Context, method *rpc.Method, query *ringpb.Query, timeout time.Duration) (*ringpb.Answer, error) {
+// callEachMember returns the position in addresses of the first member that answers. It prefers a member's own error to a
+// transport failure.
+func (c *Client) callEachMember(ctx context.Context, addresses []string, timeout time.Duration,
+	call func(ctx context.Context, address string) (*ringpb.Header, error),
+) (position int, err error) {
 	passErr := errkind.Unavailable.Errorf("no ring member is configured: %w", rpc.ErrTransport)
-	for i, address := range c.discovery.getAddresses() {
+	for position, address := range addresses {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		answer := &ringpb.Answer{}
-		err := c.config.Transport.Call(attemptContext, address, method, query, answer)
+		header, err := call(attemptContext, address)
 		cancel()
-		if ringID := cmp.Or(c.GetRingID(), c.config.KnownRing.GetClusterId()); err == nil && ringID != 0 && answer.Header.GetClusterId() != ringID {
+		if ringID := cmp.Or(c.GetRingID(), c.config.KnownRing.GetClusterId()); err == nil && ringID != 0 && header.GetClusterId() != ringID {
 			_, _ = c.probeMember(ctx, address) // learns whether that ring has replaced the known one
-			err = errkind.Unavailable.Errorf("the member at %s belongs to ring %x, expected %x", address, answer.Header.GetClusterId(), ringID)
+			err = errkind.Unavailable.Errorf("the member at %s belongs to ring %x, expected %x", address, header.GetClusterId(), ringID)
 		}
 		switch errkind.Of(err) {
 		case errkind.None:
-			c.observeHeader(answer.Header)
-			if i > 0 {
-				c.discovery.mutex.Lock()
-				c.discovery.preferAddressLocked(address)
-				c.discovery.mutex.Unlock()
-			}
-			return answer, nil
+			c.observeHeader(header)
+			return position, nil
 		case errkind.Expired, errkind.Invalid, errkind.TooLarge:
-			return nil, err
+			return 0, err
 		}
 		if errors.Is(passErr, rpc.ErrTransport) {
 			passErr = err
 		}
 	}
-	return nil, passErr
+	return 0, passErr
 }
 
 // ReadAt implements pointer.Ring.

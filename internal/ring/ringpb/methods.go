@@ -41,6 +41,7 @@ var (
 	MethodScanRetained   = &rpc.Method{ID: 126, Name: "ring.ScanRetained", Callers: anyNode, Bulk: true}
 	MethodReadStandby    = &rpc.Method{ID: 127, Name: "ring.ReadStandby", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
 	MethodScanIdentities = &rpc.Method{ID: 128, Name: "ring.ScanIdentities", Callers: anyNode, Bulk: true}
+	MethodReadFeed       = &rpc.Method{ID: 129, Name: "ring.ReadFeed", Callers: anyNode, MaxRequestSize: maxQuerySize, Bulk: true}
 
 	// These are served by peers.
 	MethodGetKnownRing = &rpc.Method{ID: 131, Name: "ring.GetKnownRing", Callers: rpc.RolePeer}

@@ -76,6 +76,7 @@ type Header struct {
 	UnixNano             int64                  `protobuf:"varint,12,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`             // of the last applied entry, which may be a tick
 	IsStandby            bool                   `protobuf:"varint,13,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`          // the member has no leader, and answers ReadStandby
 	HasUndecided         bool                   `protobuf:"varint,14,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"` // it is a standby that does not know whether some transactions are committed
+	HasFeed              bool                   `protobuf:"varint,15,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -204,6 +205,13 @@ func (x *Header) GetIsStandby() bool {
 func (x *Header) GetHasUndecided() bool {
 	if x != nil {
 		return x.HasUndecided
+	}
+	return false
+}
+
+func (x *Header) GetHasFeed() bool {
+	if x != nil {
+		return x.HasFeed
 	}
 	return false
 }
@@ -1089,6 +1097,7 @@ type Transaction struct {
 	SourceIndex             uint64                 `protobuf:"varint,6,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	AdvancesEpoch           bool                   `protobuf:"varint,7,opt,name=advances_epoch,json=advancesEpoch,proto3" json:"advances_epoch,omitempty"` // from epoch to the next
 	NewRetentionNanoseconds int64                  `protobuf:"varint,8,opt,name=new_retention_nanoseconds,json=newRetentionNanoseconds,proto3" json:"new_retention_nanoseconds,omitempty"`
+	Directories             []byte                 `protobuf:"bytes,13,opt,name=directories,proto3" json:"directories,omitempty"`                                            // packed; see pointer.Transaction
 	SourceIdentities        []byte                 `protobuf:"bytes,14,opt,name=source_identities,json=sourceIdentities,proto3" json:"source_identities,omitempty"`          // packed
 	UnlinkedDirectories     []byte                 `protobuf:"bytes,15,opt,name=unlinked_directories,json=unlinkedDirectories,proto3" json:"unlinked_directories,omitempty"` // packed identities
 	EntryChanges            []*EntryChange         `protobuf:"bytes,16,rep,name=entry_changes,json=entryChanges,proto3" json:"entry_changes,omitempty"`                      // in the order of their swaps; only the leader reads them
@@ -1180,6 +1189,13 @@ func (x *Transaction) GetNewRetentionNanoseconds() int64 {
 		return x.NewRetentionNanoseconds
 	}
 	return 0
+}
+
+func (x *Transaction) GetDirectories() []byte {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
 }
 
 func (x *Transaction) GetSourceIdentities() []byte {
@@ -3236,7 +3252,7 @@ var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/ring/ringpb/ring.proto\x12\vpumalo.ring\"\a\n" +
-	"\x05Empty\"\xed\x03\n" +
+	"\x05Empty\"\x88\x04\n" +
 	"\x06Header\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -3255,7 +3271,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\f \x01(\x03R\bunixNano\x12\x1d\n" +
 	"\n" +
 	"is_standby\x18\r \x01(\bR\tisStandby\x12#\n" +
-	"\rhas_undecided\x18\x0e \x01(\bR\fhasUndecided\"e\n" +
+	"\rhas_undecided\x18\x0e \x01(\bR\fhasUndecided\x12\x19\n" +
+	"\bhas_feed\x18\x0f \x01(\bR\ahasFeed\"e\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3332,7 +3349,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\rR\aoutcome\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10commit_unix_nano\x18\x05 \x01(\x03R\x0ecommitUnixNano\"\xf5\x03\n" +
+	"\x10commit_unix_nano\x18\x05 \x01(\x03R\x0ecommitUnixNano\"\x97\x04\n" +
 	"\vTransaction\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\fR\x05swaps\x12\x1e\n" +
 	"\n" +
@@ -3345,7 +3362,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12!\n" +
 	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\x12%\n" +
 	"\x0eadvances_epoch\x18\a \x01(\bR\radvancesEpoch\x12:\n" +
-	"\x19new_retention_nanoseconds\x18\b \x01(\x03R\x17newRetentionNanoseconds\x12+\n" +
+	"\x19new_retention_nanoseconds\x18\b \x01(\x03R\x17newRetentionNanoseconds\x12 \n" +
+	"\vdirectories\x18\r \x01(\fR\vdirectories\x12+\n" +
 	"\x11source_identities\x18\x0e \x01(\fR\x10sourceIdentities\x121\n" +
 	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\x12=\n" +
 	"\rentry_changes\x18\x10 \x03(\v2\x18.pumalo.ring.EntryChangeR\fentryChanges\"E\n" +

@@ -30,6 +30,7 @@ type Entry struct {
 	ElapsedNanoseconds int64                  `protobuf:"varint,2,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"` // how long the ring has had a leader; no clock step changes it
 	Batches            [][]byte               `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`                                                  // encoded Batch messages
 	InSyncSet          *InSyncSet             `protobuf:"bytes,4,opt,name=in_sync_set,json=inSyncSet,proto3" json:"in_sync_set,omitempty"`
+	StartsFeed         bool                   `protobuf:"varint,5,opt,name=starts_feed,json=startsFeed,proto3" json:"starts_feed,omitempty"` // unless it has started
 	RosterChanges      []*RosterChange        `protobuf:"bytes,15,rep,name=roster_changes,json=rosterChanges,proto3" json:"roster_changes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -91,6 +92,13 @@ func (x *Entry) GetInSyncSet() *InSyncSet {
 		return x.InSyncSet
 	}
 	return nil
+}
+
+func (x *Entry) GetStartsFeed() bool {
+	if x != nil {
+		return x.StartsFeed
+	}
+	return false
 }
 
 func (x *Entry) GetRosterChanges() []*RosterChange {
@@ -338,6 +346,7 @@ type Metadata struct {
 	InSyncSet            *InSyncSet             `protobuf:"bytes,13,opt,name=in_sync_set,json=inSyncSet,proto3" json:"in_sync_set,omitempty"`
 	Gaps                 []*Gap                 `protobuf:"bytes,14,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                                                                              // ascending
 	LeaseRoster          map[uint64]string      `protobuf:"bytes,15,rep,name=lease_roster,json=leaseRoster,proto3" json:"lease_roster,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the address of each token whose read leases may be unexpired
+	FeedStart            *TimeSample            `protobuf:"bytes,16,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`                                                                                   // the change feed has the commits after this one
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -477,6 +486,13 @@ func (x *Metadata) GetLeaseRoster() map[uint64]string {
 	return nil
 }
 
+func (x *Metadata) GetFeedStart() *TimeSample {
+	if x != nil {
+		return x.FeedStart
+	}
+	return nil
+}
+
 // Session is what the ring remembers about one run of a client.
 type Session struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -558,12 +574,14 @@ var File_internal_ring_ringpb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ring/ringpb/storage.proto\x12\vpumalo.ring\x1a\x1finternal/ring/ringpb/ring.proto\"\xe9\x01\n" +
+	"\"internal/ring/ringpb/storage.proto\x12\vpumalo.ring\x1a\x1finternal/ring/ringpb/ring.proto\"\x8a\x02\n" +
 	"\x05Entry\x12\x1b\n" +
 	"\tunix_nano\x18\x01 \x01(\x03R\bunixNano\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\x12\x18\n" +
 	"\abatches\x18\x03 \x03(\fR\abatches\x126\n" +
-	"\vin_sync_set\x18\x04 \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12@\n" +
+	"\vin_sync_set\x18\x04 \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12\x1f\n" +
+	"\vstarts_feed\x18\x05 \x01(\bR\n" +
+	"startsFeed\x12@\n" +
 	"\x0eroster_changes\x18\x0f \x03(\v2\x19.pumalo.ring.RosterChangeR\rrosterChanges\">\n" +
 	"\fRosterChange\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
@@ -578,7 +596,7 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"e\n" +
 	"\x03Gap\x12/\n" +
 	"\x06before\x18\x01 \x01(\v2\x17.pumalo.ring.TimeSampleR\x06before\x12-\n" +
-	"\x05after\x18\x02 \x01(\v2\x17.pumalo.ring.TimeSampleR\x05after\"\xd6\x05\n" +
+	"\x05after\x18\x02 \x01(\v2\x17.pumalo.ring.TimeSampleR\x05after\"\x8e\x06\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x19\n" +
@@ -597,7 +615,9 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\x04hold\x18\f \x01(\v2\x1c.pumalo.ring.RetainedIndexesR\x04hold\x126\n" +
 	"\vin_sync_set\x18\r \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12$\n" +
 	"\x04gaps\x18\x0e \x03(\v2\x10.pumalo.ring.GapR\x04gaps\x12I\n" +
-	"\flease_roster\x18\x0f \x03(\v2&.pumalo.ring.Metadata.LeaseRosterEntryR\vleaseRoster\x1a>\n" +
+	"\flease_roster\x18\x0f \x03(\v2&.pumalo.ring.Metadata.LeaseRosterEntryR\vleaseRoster\x126\n" +
+	"\n" +
+	"feed_start\x18\x10 \x01(\v2\x17.pumalo.ring.TimeSampleR\tfeedStart\x1a>\n" +
 	"\x10LeaseRosterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x03\n" +
@@ -651,16 +671,17 @@ var file_internal_ring_ringpb_storage_proto_depIdxs = []int32{
 	9,  // 7: pumalo.ring.Metadata.in_sync_set:type_name -> pumalo.ring.InSyncSet
 	4,  // 8: pumalo.ring.Metadata.gaps:type_name -> pumalo.ring.Gap
 	7,  // 9: pumalo.ring.Metadata.lease_roster:type_name -> pumalo.ring.Metadata.LeaseRosterEntry
-	11, // 10: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
-	11, // 11: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
-	12, // 12: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
-	8,  // 13: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
-	13, // 14: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 10: pumalo.ring.Metadata.feed_start:type_name -> pumalo.ring.TimeSample
+	11, // 11: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
+	11, // 12: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
+	12, // 13: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
+	8,  // 14: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
+	13, // 15: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_storage_proto_init() }

@@ -23,6 +23,7 @@ func EncodeTransaction(transaction *pointer.Transaction) *Transaction {
 		Swaps:               make([]byte, 0, len(transaction.Swaps)*SwapSize),
 		Conditions:          make([]byte, 0, len(transaction.Conditions)*ConditionSize),
 		UnlinkedDirectories: AppendIdentities(nil, transaction.UnlinkedDirectories),
+		Directories:         AppendIdentities(nil, transaction.Directories),
 		SourceIdentities:    AppendIdentities(nil, transaction.SourceIdentities),
 		Epoch:               uint32(transaction.Epoch),
 		SourceIndex:         uint64(transaction.SourceIndex),
@@ -57,7 +58,7 @@ func EncodeTransaction(transaction *pointer.Transaction) *Transaction {
 // Validate checks the sizes and ranges of the transaction's fields.
 func (x *Transaction) Validate() error {
 	if err := cmp.Or(checkPackedSize(x.Swaps, SwapSize), checkPackedSize(x.Conditions, ConditionSize), checkPackedSize(x.UnlinkedDirectories, IdentitySize),
-		checkPackedSize(x.SourceIdentities, IdentitySize)); err != nil {
+		checkPackedSize(x.SourceIdentities, IdentitySize), checkPackedSize(x.Directories, IdentitySize)); err != nil {
 		return err
 	}
 	partCount := len(x.Swaps)/SwapSize + len(x.Conditions)/ConditionSize + len(x.RecordWrites)

@@ -31,6 +31,9 @@ func (s *Store) Apply(position recovery.Position, data []byte) ([]*ringpb.BatchR
 	if len(data) > 0 {
 		s.advanceTimeLocked(&entry)
 	}
+	if entry.StartsFeed {
+		s.startFeedLocked()
+	}
 	s.changeRosterLocked(entry.RosterChanges)
 	s.metadata.InSyncSet = cmp.Or(entry.InSyncSet, s.metadata.InSyncSet)
 	previousIndex := s.metadata.CommitIndex
@@ -146,6 +149,7 @@ func (s *Store) commitTransactionLocked(transaction *ringpb.Transaction) {
 		}}
 		s.pending.history = append(s.pending.history, linkedRow{row, s.pointers.put(row)})
 	}
+	s.appendFeedRowLocked(transaction)
 	for _, write := range transaction.RecordWrites {
 		s.writeRecordLocked(write)
 	}

@@ -13,11 +13,16 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
-// formatVersion 1 had no generations besides the base, and opens unchanged.
-const formatVersion = 2
+const (
+	// formatVersion 1 had no generations besides the base, and opens unchanged.
+	formatVersion = 2
+	// feedFormatVersion is that of a state whose feed has started. A release that would omit rows refuses it.
+	feedFormatVersion = 3
+)
 
 // The first byte of each database key. See docs/formats/ring.md.
 const (
+	prefixFeed       = 'f' // the last commit index of a chunk -> its rows
 	prefixBase       = 'h' // row key -> commit time, version unless deleted
 	prefixGeneration = 'i' // generation, row key -> previous index, commit time, version unless deleted
 	prefixMetadata   = 'm' // -> ringpb.Metadata
@@ -128,13 +133,13 @@ func encodeTimeKey(unixNano int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixTime}, uint64(unixNano))
 }
 
-// findTableBoundary keeps each generation, the time rows and the rest in separate files. A file that spanned two of them
+// findTableBoundary keeps the feed, each generation, the time rows and the rest in separate files. A file that spanned two of them
 // would overlap every later generation, and have it rewritten.
 func findTableBoundary(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
 	if len(startKey) >= generationPrefixSize && startKey[0] == prefixGeneration {
 		return policy, generation(binary.BigEndian.Uint64(startKey[1:]) + 1).appendPrefix(nil), nil
 	}
-	for _, boundary := range [][]byte{(baseGeneration + 1).appendPrefix(nil), {prefixTime}} {
+	for _, boundary := range [][]byte{{prefixBase}, (baseGeneration + 1).appendPrefix(nil), {prefixTime}} {
 		if bytes.Compare(startKey, boundary) < 0 {
 			return policy, boundary, nil
 		}

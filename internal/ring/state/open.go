@@ -152,13 +152,13 @@ func (s *Store) load() error {
 	if err := s.scanPrefix(prefixMetadata, func(_, value []byte) error { return s.metadata.UnmarshalVT(value) }); err != nil {
 		return err
 	}
-	if s.metadata.FormatVersion > formatVersion {
-		return errkind.Unsupported.Errorf("format version is %d, expected %d", s.metadata.FormatVersion, formatVersion)
+	if s.metadata.FormatVersion > feedFormatVersion {
+		return errkind.Unsupported.Errorf("format version is %d, expected %d", s.metadata.FormatVersion, feedFormatVersion)
 	}
 	if len(s.metadata.Samples) == 0 || s.metadata.Membership == nil {
 		return errkind.Corrupt.Errorf("the metadata row is missing or incomplete")
 	}
-	s.metadata.FormatVersion = formatVersion
+	s.metadata.FormatVersion, s.feedTail.afterIndex = max(s.metadata.FormatVersion, formatVersion), s.metadata.CommitIndex
 	if err := s.generations.load(s.database, s.metadata); err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (s *Store) replaceBaseRange(ctx context.Context, bounds keyRange, rows []hi
 	return err
 }
 
-// dropGenerations removes expired, which are the oldest generations after the base.
+// dropGenerations removes expired, which are the oldest generations after the base, and their part of the feed.
 func (s *Store) dropGenerations(ctx context.Context, expired []generation) error {
 	if len(expired) == 0 {
 		return nil
@@ -125,7 +125,8 @@ func (s *Store) dropGenerations(ctx context.Context, expired []generation) error
 	remaining := s.generations.all[1+len(expired):]
 	s.generations.all = append([]generation{baseGeneration}, remaining...)
 	s.mutex.Unlock()
-	return s.database.Excise(ctx, pebble.KeyRange{Start: expired[0].appendPrefix(nil), End: remaining[0].appendPrefix(nil)})
+	return errors.Join(s.database.Excise(ctx, pebble.KeyRange{Start: encodeFeedKey(0), End: encodeFeedKey(uint64(remaining[0]))}),
+		s.database.Excise(ctx, pebble.KeyRange{Start: expired[0].appendPrefix(nil), End: remaining[0].appendPrefix(nil)}))
 }
 
 // pruneStep selects the rows to keep from the start of bounds, and moves the end of bounds to where it stops.

@@ -58,6 +58,7 @@ type Store struct {
 	records     recordTable
 	sessions    map[sessionID]*ringpb.Session
 	generations generationList
+	feedTail    feedTail
 	pending     pendingWrites
 	isClosed    bool
 }
@@ -72,6 +73,7 @@ type Summary struct {
 	Epoch          id.Epoch
 	Retention      time.Duration
 	Horizon        id.CommitIndex // the oldest index that is retained without a pin
+	HasFeed        bool
 }
 
 // GetSummary returns the current scalar state.
@@ -84,7 +86,7 @@ func (s *Store) GetSummary() Summary {
 		CommitIndex: id.CommitIndex(metadata.CommitIndex), CommitUnixNano: metadata.CommitUnixNano,
 		UnixNano: metadata.UnixNano, Elapsed: time.Duration(metadata.ElapsedNanoseconds),
 		Epoch: id.Epoch(metadata.Epoch), Retention: time.Duration(metadata.RetentionNanoseconds),
-		Horizon: s.getHorizonLocked(),
+		Horizon: s.getHorizonLocked(), HasFeed: metadata.FeedStart != nil,
 	}
 }
 

@@ -21,6 +21,7 @@ type pendingWrites struct {
 	hasChanges bool
 	history    []linkedRow
 	generation generation // of history; takePending sets it
+	feed       []feedRow
 	times      []timeRow
 	recordKeys map[string]struct{}
 	sessionIDs map[sessionID]struct{}
@@ -57,6 +58,7 @@ func (s *Store) WritePending() error {
 		key, value = pending.generation.appendKey(key[:0], row.getKey()), pending.generation.appendValue(value[:0], &row)
 		_ = batch.Set(key, value, nil)
 	}
+	writeFeedRows(batch, pending.feed)
 	for _, row := range pending.times {
 		_ = batch.Set(encodeTimeKey(row.unixNano), binary.BigEndian.AppendUint64(value[:0], row.commitIndex), nil)
 	}
