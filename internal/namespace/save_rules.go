@@ -87,13 +87,17 @@ func matchesAny(patterns []string, lowerCaseName string) bool {
 	})
 }
 
+// saveRulesRefreshTimeout is how long a caller reads the rules ahead of their expiry.
+const saveRulesRefreshTimeout = 200 * time.Millisecond
+
 type loadedRules struct {
 	rules *SaveRules
 	time  time.Time
 }
 
 type ruleCache struct {
-	loaded atomic.Pointer[loadedRules]
+	loaded       atomic.Pointer[loadedRules]
+	isRefreshing atomic.Bool
 }
 
 // GetCachedSaveRules returns the rules that this peer loaded last, without a network call.
@@ -107,6 +111,15 @@ func (n *Namespace) GetCachedSaveRules() *SaveRules {
 // GetSaveRules returns the cluster's rules as they were at most ten seconds ago.
 func (n *Namespace) GetSaveRules(ctx context.Context) (*SaveRules, error) {
 	if loaded := n.rules.loaded.Load(); loaded != nil && time.Since(loaded.time) < saveRulesLifetime {
+		// Otherwise every thread of a busy peer would read them at their expiry.
+		if time.Since(loaded.time) > saveRulesLifetime*4/5 && n.rules.isRefreshing.CompareAndSwap(false, true) {
+			defer n.rules.isRefreshing.Store(false)
+			refreshCtx, cancel := context.WithTimeout(ctx, saveRulesRefreshTimeout)
+			defer cancel()
+			if rules, err := n.ReadSaveRules(refreshCtx); err == nil {
+				return rules, nil
+			}
+		}
 		return loaded.rules, nil
 	}
 	return n.ReadSaveRules(ctx)

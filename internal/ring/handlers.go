@@ -31,6 +31,8 @@ func (s *Server) registerHandlers() {
 		registerHandler(s, method, handle.answerQuery)
 	}
 	registerHandler(s, ringpb.MethodReadFeed, (*replica).readFeed)
+	registerHandler(s, ringpb.MethodRelay, (*replica).relayRequest)
+	registerHandler(s, ringpb.MethodRelayBatch, (*replica).receiveRelayBatch)
 	registerHandler(s, ringpb.MethodEndReservation, (*replica).endReservation)
 	registerHandler(s, ringpb.MethodKeepAlive, (*replica).answerKeepAlive)
 	registerHandler(s, ringpb.MethodPoll, (*replica).answerPoll)

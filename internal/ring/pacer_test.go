@@ -56,9 +56,12 @@ func TestManyWritersShareRequestsWithinTheLeadersBudget(t *testing.T) {
 			})
 		}
 		time.Sleep(warmUp)
-		previousCount := countSentMessages(endpoints, "ring.Commit")
+		countRequests := func() uint64 {
+			return countSentMessages(endpoints, "ring.Commit") + countSentMessages(endpoints, "ring.Relay")
+		}
+		previousCount := countRequests()
 		time.Sleep(duration)
-		requestRate := float64(countSentMessages(endpoints, "ring.Commit")-previousCount) / duration.Seconds()
+		requestRate := float64(countRequests()-previousCount) / duration.Seconds()
 		commits.Wait()
 		slices.Sort(latencies)
 		f.t.Logf("%.0f requests a second, p50 %s, p99 %s", requestRate, latencies[len(latencies)/2], latencies[len(latencies)*99/100])

@@ -50,6 +50,7 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	if err != nil {
 		return nil, err
 	}
+	r.requestMeter.RecordRequest()
 	response := &ringpb.CommitResponse{RequestIntervalNanoseconds: int64(r.pacer.recordCommit())}
 	var leases *lease.Table
 	if err = r.reservations.BeginAttempt(ctx, batch); err == nil {
@@ -137,6 +138,9 @@ func (r *replica) proposeLocked() bool {
 	current, lastIndex := r.leadership, r.status.last.Index
 	if current == nil || len(current.queue) == 0 && current.nextSet == nil && current.idleTicks < ticksPerIdleEntry ||
 		lastIndex-r.status.commit >= maxUncommittedProposals || lastIndex-r.applier.applied.Index >= maxUnappliedProposals {
+		return false
+	}
+	if lastIndex > r.status.commit && r.relay.IsInUse() { // An entry costs six messages for each follower, and packets are then the limit.
 		return false
 	}
 	entry := &ringpb.Entry{StartsFeed: r.config.AllowsFeed()}

@@ -27,6 +27,7 @@ func (r *replica) newHeader() *ringpb.Header {
 		MembershipVersion: r.store.GetMembership().Version, CommitIndex: uint64(summary.CommitIndex), CommitUnixNano: summary.CommitUnixNano,
 		ElapsedNanoseconds: int64(summary.Elapsed), Epoch: uint32(summary.Epoch), RetentionNanoseconds: int64(summary.Retention),
 		UnixNano: summary.UnixNano, IsStandby: current.isStandby, HasUndecided: current.hasUndecided, HasFeed: summary.HasFeed,
+		RequestRate: r.requestMeter.GetRate(),
 	}
 }
 
@@ -46,6 +47,7 @@ type queryHandler func(r *replica, ctx context.Context, query *ringpb.Query, ans
 // seen that no majority had left the header's term when the read began.
 func (handle queryHandler) answerQuery(r *replica, ctx context.Context, query *ringpb.Query) (*ringpb.Answer, error) { //nolint:revive // has the signature of a method expression
 	r.pacer.otherCount.Add(1)
+	r.requestMeter.RecordRequest()
 	answer := &ringpb.Answer{Header: r.newHeader()}
 	if query.RequiresLeader && !answer.Header.IsLeader {
 		return nil, r.newNotLeaderError()

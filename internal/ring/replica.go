@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/insync"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
+	"github.com/pumalo/pumalo/internal/ring/relay"
 	"github.com/pumalo/pumalo/internal/ring/reservation"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 )
@@ -53,6 +54,8 @@ type replica struct {
 	checkpoints  checkpointTable
 	reservations reservation.Table
 	pacer        pacer
+	requestMeter relay.Meter
+	relay        *relay.Service
 	lastMark     mark // owned by the appender
 
 	mutex      sync.Mutex // release it with unlockAndSend
@@ -85,6 +88,7 @@ type raftStatus struct {
 func openReplica(server *Server, onOpenWait func(error)) (*replica, error) {
 	r := &replica{server: server, config: server.config, metrics: server.metrics, incarnation: witness.NewIncarnation()}
 	r.lifetime, r.stop = context.WithCancelCause(server.lifetime)
+	r.relay = relay.New(r.lifetime, r.config.Transport, relayMember{r})
 	spool := server.spool.Swap(nil)
 	defer spool.close()
 	var err error
@@ -252,6 +256,7 @@ func (r *replica) publishRoleLocked() {
 	setFlag(r.metrics.isStandby, next.isStandby)
 	r.metrics.term.Set(float64(next.term))
 	if next.leaderID != previous.leaderID {
+		r.relay.AbandonRequests()
 		r.config.Logger.Info("ring leader changed", "leader", r.store.GetMembership().FindByID(next.leaderID).GetName(), "term", next.term)
 	}
 }

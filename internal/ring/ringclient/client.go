@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/lease"
+	"github.com/pumalo/pumalo/internal/ring/relay"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -73,6 +74,7 @@ type Client struct {
 	commits   commitQueue
 	feed      feedSource
 	leases    *lease.Cache
+	relays    *relay.Client
 
 	retries, leaderConfirmations, leasedReads, standbyReads prometheus.Counter
 	isUnavailable                                           prometheus.Gauge
@@ -85,7 +87,7 @@ func New(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	factory := promauto.With(config.Metrics)
 	c := &Client{
-		config: config,
+		config: config, relays: relay.NewClient(config.Transport),
 		retries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pumalo_ring_client_retries_total", Help: "Requests to the ring leader that were repeated.",
 		}),
@@ -143,6 +145,7 @@ func (c *Client) observeHeader(header *ringpb.Header) {
 	if header.GetHasFeed() && !c.HasFeed() {
 		c.feed.isStarted.Store(true)
 	}
+	c.relays.ObserveHeader(header)
 	storeMaximum(&c.epoch, uint64(header.GetEpoch()))
 	storeMaximum(&c.elapsedNanoseconds, uint64(header.GetElapsedNanoseconds()))
 	storeMaximum(&c.commitIndex, header.GetCommitIndex())

@@ -164,9 +164,13 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 	}
 	var response ringpb.CommitResponse
 	var err error
-	if s.required != nil {
+	route := s.client.relays.FindRoute(s.client.discovery.membership.Load(), target.memberID, method, s.request)
+	switch {
+	case s.required != nil:
 		err = s.callAfterReceipts(ctx, target, &response)
-	} else {
+	case route != nil && !isRepetition && s.request.Priority == nil: // Those can wait for longer than a relay does.
+		_, err = route.Call(ctx, &response)
+	default:
 		err = s.client.config.Transport.Call(ctx, target.address, method, s.request, &response)
 	}
 	if renewal != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/relay"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -60,26 +61,63 @@ func (c *Client) observeAnswer(answer *ringpb.Answer) {
 func (c *Client) askLeader(ctx context.Context, target *leader, method *rpc.Method, query *ringpb.Query, minimumIndex uint64) (*ringpb.Answer, error) {
 	query.RequiresLeader, query.MinimumIndex = true, minimumIndex
 	membership, startTime := c.discovery.membership.Load(), time.Now()
+	if route := c.relays.FindRoute(membership, target.memberID, method, query); route != nil {
+		return c.askThroughRelay(ctx, route, membership, target)
+	}
 	followers := c.selectFollowers(membership, target)
 	verdicts := make(chan followerVerdict, len(followers))
 	for _, follower := range followers {
 		go func() {
 			header, _ := c.probeMember(ctx, follower.Address)
-			verdicts <- followerVerdict{follower, header.GetIsCurrent() && header.Term <= target.term &&
-				header.MemberId == follower.Id && header.ClusterId == membership.ClusterId}
+			verdicts <- followerVerdict{follower, confirmsLeader(header, follower, membership, target)}
 		}()
 	}
 	answer := &ringpb.Answer{}
 	if err := c.config.Transport.Call(ctx, target.address, method, query, answer); err != nil {
 		return nil, err
 	}
-	if header := answer.Header; header.GetTerm() != target.term || header.MembershipVersion != membership.Version || header.ClusterId != membership.ClusterId {
-		return nil, errkind.Unavailable.Errorf("the ring's term or membership changed during %s", method.Name)
+	if err := checkLeaderHeader(answer.Header, membership, target); err != nil {
+		return nil, err
 	}
 	if c.waitForFollowers(followers, verdicts, max(c.reads.getFollowerDelay(), time.Since(startTime))) {
 		return answer, nil
 	}
 	return answer, c.confirmThroughLeader(ctx, target)
+}
+
+// askThroughRelay is askLeader, with the followers' terms from the relay.
+func (c *Client) askThroughRelay(ctx context.Context, route *relay.Route, membership *ringpb.Membership, target *leader) (*ringpb.Answer, error) {
+	answer := &ringpb.Answer{}
+	headers, err := route.Call(ctx, answer)
+	if err == nil {
+		err = checkLeaderHeader(answer.Header, membership, target)
+	}
+	if err != nil {
+		return nil, err
+	}
+	confirmedCount := 1
+	for _, member := range membership.Members {
+		isConfirmation := func(header *ringpb.Header) bool { return confirmsLeader(header, member, membership, target) }
+		if !member.IsLearner && member.Id != target.memberID && slices.ContainsFunc(headers, isConfirmation) {
+			confirmedCount++
+		}
+	}
+	if confirmedCount >= membership.GetMajority() {
+		return answer, nil
+	}
+	return answer, c.confirmThroughLeader(ctx, target)
+}
+
+func checkLeaderHeader(header *ringpb.Header, membership *ringpb.Membership, target *leader) error {
+	if header.GetTerm() != target.term || header.MembershipVersion != membership.Version || header.ClusterId != membership.ClusterId {
+		return errkind.Unavailable.Errorf("the ring's term or membership changed during a read")
+	}
+	return nil
+}
+
+// confirmsLeader reports whether header, which may be nil, shows that follower has not left the term of target.
+func confirmsLeader(header *ringpb.Header, follower *ringpb.Member, membership *ringpb.Membership, target *leader) bool {
+	return header.GetIsCurrent() && header.Term <= target.term && header.MemberId == follower.Id && header.ClusterId == membership.ClusterId
 }
 
 // CheckMajority implements pointer.Ring.

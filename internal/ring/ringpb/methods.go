@@ -43,6 +43,10 @@ var (
 	MethodScanIdentities = &rpc.Method{ID: 128, Name: "ring.ScanIdentities", Callers: anyNode, Bulk: true}
 	MethodReadFeed       = &rpc.Method{ID: 129, Name: "ring.ReadFeed", Callers: anyNode, MaxRequestSize: maxQuerySize, Bulk: true}
 
+	MethodRelay = &rpc.Method{ID: 160, Name: "ring.Relay", Callers: anyNode}
+	// MethodRelayBatch is one-way. It is Bulk to get another connection than MethodRaft.
+	MethodRelayBatch = &rpc.Method{ID: 161, Name: "ring.RelayBatch", Callers: rpc.RoleRing, MaxRequestSize: MaxBulkBatchSize, Bulk: true}
+
 	// These are served by peers.
 	MethodGetKnownRing = &rpc.Method{ID: 131, Name: "ring.GetKnownRing", Callers: rpc.RolePeer}
 	MethodRevoke       = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20}

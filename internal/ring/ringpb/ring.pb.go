@@ -77,6 +77,7 @@ type Header struct {
 	IsStandby            bool                   `protobuf:"varint,13,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`          // the member has no leader, and answers ReadStandby
 	HasUndecided         bool                   `protobuf:"varint,14,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"` // it is a standby that does not know whether some transactions are committed
 	HasFeed              bool                   `protobuf:"varint,15,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
+	RequestRate          uint32                 `protobuf:"varint,17,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"` // the commits and reads a second that the member has recently had, relayed ones included
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *Header) GetHasFeed() bool {
 		return x.HasFeed
 	}
 	return false
+}
+
+func (x *Header) GetRequestRate() uint32 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
 }
 
 type Member struct {
@@ -3252,7 +3260,7 @@ var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/ring/ringpb/ring.proto\x12\vpumalo.ring\"\a\n" +
-	"\x05Empty\"\x88\x04\n" +
+	"\x05Empty\"\xab\x04\n" +
 	"\x06Header\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -3272,7 +3280,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"is_standby\x18\r \x01(\bR\tisStandby\x12#\n" +
 	"\rhas_undecided\x18\x0e \x01(\bR\fhasUndecided\x12\x19\n" +
-	"\bhas_feed\x18\x0f \x01(\bR\ahasFeed\"e\n" +
+	"\bhas_feed\x18\x0f \x01(\bR\ahasFeed\x12!\n" +
+	"\frequest_rate\x18\x11 \x01(\rR\vrequestRate\"e\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -1,0 +1,105 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// A client uses a relay while the leader has loadedRequestRate requests a second, and minClientCount times its own.
+	// Fewer clients share requests by themselves, and would only lose a round trip.
+	loadedRequestRate = 4_000
+	minClientCount    = 48
+
+	// maxPayloadSize limits a relayed request. The cost of a larger one is in its bytes.
+	maxPayloadSize = 8 << 10
+
+	// silenceTimeout is how long a request waits for a relay from which nothing arrives.
+	silenceTimeout = 150 * time.Millisecond
+	// For failurePause after a relay has failed, requests go to the leader. The next relay follows.
+	failurePause = 20 * time.Millisecond
+)
+
+// Client sends one ring client's requests through relays. It is safe for concurrent use.
+type Client struct {
+	transport rpc.Transport
+
+	meter       Meter
+	leaderRate  atomic.Uint32
+	offset      atomic.Uint32 // selects the relay
+	failureTime atomic.Pointer[time.Time]
+}
+
+// NewClient returns a client that uses no relay until ObserveHeader has shown a loaded leader.
+func NewClient(transport rpc.Transport) *Client {
+	c := &Client{transport: transport}
+	c.offset.Store(rand.Uint32())
+	return c
+}
+
+// ObserveHeader takes the header of any answer.
+func (c *Client) ObserveHeader(header *ringpb.Header) {
+	if header.GetIsLeader() {
+		c.leaderRate.Store(header.RequestRate)
+	}
+}
+
+// Route is the way of one request through a relay.
+type Route struct {
+	client   *Client
+	address  string
+	offset   uint32
+	leaderID uint64
+	method   *rpc.Method
+	request  rpc.Message
+}
+
+// FindRoute counts a request, and returns nil if it is to go to the leader itself.
+func (c *Client) FindRoute(membership *ringpb.Membership, leaderID uint64, method *rpc.Method, request rpc.Message) *Route {
+	c.meter.RecordRequest()
+	isRelayable := method == ringpb.MethodCommit || method == ringpb.MethodRead || method == ringpb.MethodReadRecords
+	if !isRelayable || c.leaderRate.Load() < max(loadedRequestRate, minClientCount*c.meter.GetRate()) || request.SizeVT() > maxPayloadSize {
+		return nil
+	}
+	followers := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == leaderID })
+	if failureTime := c.failureTime.Load(); len(followers) == 0 || failureTime != nil && time.Since(*failureTime) < failurePause {
+		return nil
+	}
+	offset := c.offset.Load()
+	return &Route{c, membership.FindByID(followers[offset%uint32(len(followers))]).Address, offset, leaderID, method, request}
+}
+
+// Call is rpc.Transport.Call at the leader. For a read it also returns the headers of followers, each from during the call.
+func (r *Route) Call(ctx context.Context, response rpc.Message) (followerHeaders []*ringpb.Header, err error) {
+	c := r.client
+	callCtx, cancel := context.WithTimeout(ctx, resultTimeout+silenceTimeout)
+	defer cancel()
+	startTime := time.Now()
+	defer time.AfterFunc(silenceTimeout, func() {
+		if !c.transport.GetLastReceiveTime(r.address).After(startTime) {
+			cancel()
+		}
+	}).Stop()
+	var result ringpb.RelayResult
+	request := &ringpb.RelayRequest{LeaderId: r.leaderID, MethodId: uint32(r.method.ID), Payload: encodeMessage(r.request)}
+	if err = c.transport.Call(callCtx, r.address, ringpb.MethodRelay, request, &result); err == nil && result.ErrorKind == 0 {
+		return result.FollowerHeaders, rpc.Decode(r.method, result.Payload, response)
+	}
+	if err == nil {
+		err = errkind.Kind(result.ErrorKind).Errorf("%s", result.Payload)
+	} else if ctx.Err() == nil && callCtx.Err() != nil {
+		err = errkind.OutcomeUnknown.Errorf("ring member %s has not answered a relayed %s in %s", r.address, r.method.Name, time.Since(startTime))
+	}
+	if kind := errkind.Of(err); ctx.Err() == nil && (kind == errkind.Unavailable || kind == errkind.OutcomeUnknown) {
+		c.offset.CompareAndSwap(r.offset, r.offset+1)
+		c.failureTime.Store(new(time.Now()))
+	}
+	return nil, err
+}
