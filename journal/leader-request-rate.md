@@ -42,3 +42,42 @@ median of 25 ms for the whole save is out of reach at this budget. A writer that
 |---|---|---|
 | Commits a second | 173,000, 114,000, 192,000 | 180,000, 175,000, 154,000 |
 | p99, ms | 30, 51, 28 | 35, 33, 43 |
+
+## Relays
+
+The budget was too high, and it did not bound reads. On 495 machines the peak collapsed again: saves took 13/23 s (p50/p99), and the layers of a cold task 3.5 s at the median but 22.6 at p90, on peers
+that were 42% idle.
+
+| In 65 s of that peak | Calls of a peer | A second, at one member | Mean, ms |
+|---|---|---|---|
+| `ring.Commit`, at the leader | 756 | 5,800 | 235 |
+| `ring.Read` and `ring.ReadRecords`, at the leader | 1,123 | 8,600 | 51-63 |
+| `ring.Probe`, at the four followers | 2,269 | 4,300 | 9.5 |
+
+A read is answered on the connection's reader, like a probe, so the 40 ms between them are a queue in the leader's network path. A commit passes that queue three times or more: as a request, as a Raft entry and its
+acknowledgements, and while it waits for the entry before it. That also explains the 35-46 ms of a commit on 245 machines, where a read took 13-17 and a probe 4.6. Two loops fed it. A commit confirms the table of
+checkouts for 250 ms, so slower commits made every open read that record. And every thread read the save rules when they expired; one now reads them ahead.
+
+| Option | Verdict |
+|---|---|
+| A lower budget | Reads alone were 8,600 a second, and a crowd's start has 60,000. Commits would wait 100 ms and more for their turn |
+| Priority for reads in the leader | The queue is in front of the process |
+| Reads under a leader lease, without probes | Spares the followers, which were not the limit |
+| Followers answer reads | Leases are granted and revoked in one table. That table would have to be split, or asked |
+| Peers as relays | More of them, but they lose up to half of their CPU time, and would have to be elected |
+| Followers as relays | Chosen. A read is then one message for its client instead of three, so the followers get fewer than before |
+
+By calculation for that peak, each follower gets 3,600 requests a second, and the leader at most 2,000 batches. A request takes one more round trip and about 2 ms in batches. While relays are in use
+the leader keeps one entry in flight instead of two, because an entry costs it six messages for each follower. Relayed reads do not count against the budget for commits.
+A client with more than a 48th of the leader's requests uses no relay, so `bench ring` with 16 clients is unchanged.
+
+On the fake clock, with 100 clients that check every commit and read (`TestRelayedRequestsSurviveFaults`, one run), the longest call was:
+
+| Fault | ms |
+|---|---|
+| A relay or the leader is killed | 6-9 |
+| A relay falls silent | 155 |
+| The leader's messages to one relay are lost | 554 |
+| The leader and one relay are cut off | 956 |
+
+A client that counted one confirmation too many failed `TestRelayInAMinorityConfirmsNoRead`. Twelve seeds of the simulation passed with every small request relayed.
