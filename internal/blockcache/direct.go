@@ -16,10 +16,9 @@ const (
 	minDirectSize   = 1 << 20
 	maxDirectSize   = batchSize + 1<<20 // A batch ends with the block that passes batchSize.
 
-	// A direct write that leaves more than maxDirectQueuedBytes in the queue was too slow. The page cache then takes the
+	// A direct write that leaves more than directWriter.maxQueuedBytes in the queue was too slow. The page cache then takes the
 	// writes for directPauseFactor times its duration, which bounds the share of time that a slow disk can cost.
-	maxDirectQueuedBytes = MinQueueCapacity / 4
-	directPauseFactor    = 20
+	directPauseFactor = 20
 )
 
 type directBuffer [maxDirectSize + directAlignment]byte
@@ -28,8 +27,9 @@ type directBuffer [maxDirectSize + directAlignment]byte
 // program has read, and a second copy costs up to 4 CPU-seconds per GiB on a virtual machine (journal/cpu-per-byte.md).
 // Only the writer goroutine uses it.
 type directWriter struct {
-	resumeTime time.Time
-	buffer     weak.Pointer[directBuffer] // An idle peer does not keep it.
+	maxQueuedBytes int64
+	resumeTime     time.Time
+	buffer         weak.Pointer[directBuffer] // An idle peer does not keep it.
 }
 
 // tryWrite writes blocks, which have size bytes, at offset. After false the caller must write all of them.
@@ -39,7 +39,7 @@ func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, siz
 		return false
 	}
 	err := writeDirect(file, w.joinBlocks(blocks, offset), offset)
-	if err != nil || queuedBytes.Load() > maxDirectQueuedBytes {
+	if err != nil || queuedBytes.Load() > w.maxQueuedBytes {
 		w.resumeTime = time.Now().Add(directPauseFactor * time.Since(startTime))
 	}
 	return err == nil

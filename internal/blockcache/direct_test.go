@@ -72,7 +72,7 @@ func TestDirectWritesPauseWhenTheQueueGrows(t *testing.T) {
 	file, err := vfs.Default.Create(filepath.Join(getDirectDirectory(t), "data"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	defer file.Close()
-	var writer directWriter
+	writer := directWriter{maxQueuedBytes: 16 << 20}
 	var queuedBytes atomic.Int64
 	tryWrite := func() bool {
 		return writer.tryWrite(file, []queuedBlock{{data: make([]byte, batchSize)}}, 0, batchSize, &queuedBytes)
@@ -80,7 +80,7 @@ func TestDirectWritesPauseWhenTheQueueGrows(t *testing.T) {
 	require.True(t, tryWrite())
 	assert.Zero(t, writer.resumeTime)
 
-	queuedBytes.Store(maxDirectQueuedBytes + 1)
+	queuedBytes.Store(writer.maxQueuedBytes + 1)
 	require.True(t, tryWrite())
 	assert.NotZero(t, writer.resumeTime)
 	writer.resumeTime = time.Now().Add(time.Hour)

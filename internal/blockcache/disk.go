@@ -22,6 +22,8 @@ import (
 // the queue shares its blocks with that tier.
 const MinQueueCapacity = 64 << 20
 
+func (c Config) getQueueCapacity() int64 { return max(MinQueueCapacity, c.MemoryBytes/2) }
+
 // diskTier is a set of append-only segments (eviction.go), which one goroutine writes (writer.go).
 type diskTier struct {
 	config       Config
@@ -66,6 +68,8 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 		queueSignal:  make(chan struct{}, 1),
 		requests:     make(chan func()),
 		stopped:      make(chan struct{}),
+		// The rest of the queue takes what arrives during one slow write.
+		direct: directWriter{maxQueuedBytes: config.getQueueCapacity() - 3*MinQueueCapacity/4},
 	}
 	d.mu.locations = map[key]location{}
 	d.mu.segments, d.mu.queuedData, d.probation.isProbation = map[uint32]*segment{}, map[key][]byte{}, true
@@ -226,7 +230,7 @@ func (d *diskTier) put(hash id.Hash, data []byte) {
 	_, isOnDisk := d.mu.locations[block.key]
 	switch _, isQueued := d.mu.queuedData[block.key]; {
 	case isOnDisk, isQueued, d.mu.isClosed:
-	case d.queuedBytes.Load()+block.getQueuedSize() > max(MinQueueCapacity, d.config.MemoryBytes/2):
+	case d.queuedBytes.Load()+block.getQueuedSize() > d.config.getQueueCapacity():
 		d.skippedBytes.Add(float64(len(data)))
 	default:
 		d.enqueueLocked(block)
