@@ -24,5 +24,28 @@ They are means over the 25 tasks of one run, from the task's start to its last l
 - **One wrong guess sent a batch to its holders.** Holders name the readers of a shot's parent directories too, which have read other shots. A block is now guessed at a second source, and at a third if that has proved to have such blocks.
   Proven sources get all guesses, in bundles of 512 KiB, and nobody is sent wants for them. Without the first readers, a task now asks holders about 35 times.
 
-What remains on that machine: nine levels of directories before the profile is found, at two round trips each (90 ms); 75 ms until all layers have arrived, during which the task already reads; and
+## Tasks without any prediction
+
+In a peak on 495 machines, with 088713a, the layers took 3.5 s at the median and 22.6 s at p90. About 45% of the peers had missed 600-2,400 lookups in their two tasks, and the others 200-300, each
+a ring read of 51 ms and a fetch. We had expected a task without a profile to be the cause, but such a task misses about 40. The peers' counters showed two groups, which the fake tree then reproduced:
+
+- **A wrong profile.** They had loaded 6,000 names and used 13-20. A process that also read other files had probably made a profile for a directory above the shots. Its roots cost more than their estimate, so they exceeded the start allowance.
+- **A debt.** They had wasted over 100 MB, under the allowance that a profile raises. That ends with the profile, and the process's next load began before it had been quiet for 3 s.
+
+So slow tasks overlapped, and overlapping tasks lost their predictions.
+
+| On the fake tree | Before | A reserve for the walk's roots and small files | Also a window for streams in debt |
+|---|---|---|---|
+| Missed lookups of 1,000 layers after a wrong profile | 1,043 | 20-32 | The same |
+| Of a whole second load | 1,346 | 50-58 | The same |
+| Share of its caches that was not proposed | 0.53 | 0.53 | 0.03 |
+| MiB wasted, of 196 read | 69-70 | 69 | 69-70 |
+
+The reserve is 2 MiB and a hundredth of the bytes read. Every root that the walk predicts counts toward it, so it adds nothing to the waste of a walk that is itself wrong.
+
+Not kept: carrying the spent part of an allowance over when that falls. It also proposed the caches, but let the walk waste 103 MiB. And a reserve that is always open took room from the data of a task that waits for nothing, so it opens after eight missed lookups.
+
+## What remains
+
+On the one machine: nine levels of directories before the profile is found, at two round trips each (90 ms); 75 ms until all layers have arrived, during which the task already reads; and
 about 9,000 FUSE requests, which take the other 200 ms.

@@ -3,7 +3,7 @@ package readahead
 import "time"
 
 // Every prediction is charged to its task, and refunded when the task uses it. What is charged and not refunded never
-// exceeds the task's allowance, so that is all that it can waste, whenever it stops.
+// exceeds the task's allowance and the walk's small reserve, so that is all that it can waste, whenever it stops.
 const (
 	// The allowance is one byte for each denseDivisor that the task has needed. The kernel rounds scattered reads up to
 	// pages and reads around them, and their slices carry proofs, so those earn less.
@@ -21,6 +21,12 @@ const (
 	// RootEstimateBytes is the charge for a root until it has arrived. It then is its content and rootOverheadBytes.
 	RootEstimateBytes = 8 << 10
 	rootOverheadBytes = 4 << 10
+
+	// A missed root costs a ring read and a fetch in sequence. So whatever other predictions have wasted, the walk may have
+	// minReserve and a reserveDivisor-th of the earned allowance in unused roots and small files (journal/load-start.md).
+	minReserve, reserveDivisor = 2 << 20, 32
+	// It opens at this value of missCountWithoutRoom, because it takes room from data.
+	minReserveMissCount = 8
 
 	maxAheadBytes = 192 << 20
 	// A prediction that is unused after predictionLifetime stays charged, but is no longer ahead of the reader.
@@ -50,6 +56,10 @@ type budget struct {
 	unusedBytes, expiredBytes int64
 	// localBytes were predicted too, but cost nothing, because this peer has them.
 	localBytes int64
+	// reservedBytes is the part of unusedBytes that counts toward the walk's reserve.
+	reservedBytes int64
+	// missCountWithoutRoom counts the lookups that have waited while the walk was out of room.
+	missCountWithoutRoom int
 }
 
 // charge is what has been predicted of one file or directory, and not used.
@@ -57,6 +67,7 @@ type charge struct {
 	byteCount  int64
 	chargeTime time.Time
 	isExpired  bool
+	isReserved bool
 }
 
 func (b *budget) getAllowance() int64 {
@@ -78,6 +89,23 @@ func (b *budget) getRoom(level confidence) int64 {
 	return max(min(getShare(b.getAllowance())-b.unusedBytes, getShare(b.maxAheadBytes)-b.getAheadBytes()), 0)
 }
 
+func (b *budget) usesReserve() bool { return b.missCountWithoutRoom >= minReserveMissCount }
+
+// getReserveRoom returns the bytes of roots and small files that the walk may predict even if getRoom has none.
+func (b *budget) getReserveRoom() int64 {
+	if !b.usesReserve() {
+		return 0
+	}
+	return max(minReserve+b.earnedBytes/reserveDivisor-b.reservedBytes, 0)
+}
+
+// markReserved makes c count toward the walk's reserve.
+func (b *budget) markReserved(c *charge) {
+	if !c.isReserved {
+		c.isReserved, b.reservedBytes = true, b.reservedBytes+c.byteCount
+	}
+}
+
 // adjustCharge adds byteCount, which may be negative, to c.
 func (b *budget) adjustCharge(c *charge, byteCount int64) {
 	if c.byteCount == 0 {
@@ -85,6 +113,9 @@ func (b *budget) adjustCharge(c *charge, byteCount int64) {
 	}
 	if byteCount > 0 {
 		c.chargeTime = time.Now()
+	}
+	if c.isReserved {
+		b.reservedBytes += byteCount
 	}
 	if c.byteCount, b.unusedBytes = c.byteCount+byteCount, b.unusedBytes+byteCount; c.isExpired {
 		b.expiredBytes += byteCount

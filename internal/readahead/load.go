@@ -47,9 +47,10 @@ func (p *plan) requestRoot(requested *item) bool {
 	case requested.isRequested:
 	case requested.isFound || p.source.IsPreloaded(p.key.Index, requested.identity):
 		p.addLoad(requested)
-	case p.awaitsRoom || p.getRoom(p.level) < RootEstimateBytes:
-		p.isOutOfRoom, p.isIncomplete = true, true
+	case p.awaitsRoom || max(p.getRoom(p.level), p.getReserveRoom()) < RootEstimateBytes:
+		p.isOutOfRoom, p.isIncomplete, p.lacksRoots = true, true, true
 	default:
+		p.markReserved(&requested.rootCharge)
 		p.adjustCharge(&requested.rootCharge, RootEstimateBytes)
 		p.addLoad(requested)
 	}
@@ -79,13 +80,14 @@ func (p *plan) requestListing(d *directory) bool {
 	case isCurrent || d.isListing:
 	case content.Size == 0:
 		d.listing = listing{isListed: true, isWhole: true}
-	case content.Size > maxInlineListingSize && p.getRoom(p.level) < min(content.Size, pageSize)*entryBytes:
+	case content.Size > maxInlineListingSize && max(p.getRoom(p.level), p.getReserveRoom()) < min(content.Size, pageSize)*entryBytes:
 		p.isOutOfRoom, p.isIncomplete = true, true
 	default:
 		// Random lookups in a large directory would each list a page. A task that goes on in order uses the previous one.
 		isInOrder := len(d.entries) > 0 && d.lastName >= d.after && d.lastName <= d.entries[len(d.entries)-1].Name
 		if content.Size > pageSize && !isInOrder {
 			var wasted charge
+			p.markReserved(&wasted)
 			p.adjustCharge(&wasted, pageSize*entryBytes)
 			p.expireCharge(&wasted)
 		}

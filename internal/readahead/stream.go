@@ -188,6 +188,15 @@ func (s *stream) getWindow(expectedEnd int64) (window int64, isSequential bool) 
 	return max(window, expectedEnd-s.nextOffset), true
 }
 
+// getWindowInDebt returns the window that s gets while the charges exceed an allowance that has fallen, as at the end of a
+// profile. That is what s has earned itself, so the debt does not grow.
+func (t *task) getWindowInDebt(s *stream) int64 {
+	if t.unusedBytes-s.file.dataCharge.byteCount < t.getAllowance() || !s.hasDenseRun(version.BlockSize) {
+		return 0
+	}
+	return min(s.runLength/denseDivisor, nearWindow)
+}
+
 // extendStream proposes the stream's window, once that has moved by a worthwhile step.
 func (t *task) extendStream(s *stream, requested Range, expectedEnd int64) (proposals []proposal) {
 	f := s.file
@@ -198,7 +207,7 @@ func (t *task) extendStream(s *stream, requested Range, expectedEnd int64) (prop
 	window = min(window, maxStreamWindow)
 	// The last of the room is kept for the first blocks ahead of each stream.
 	coveredBytes := f.unread.countCovered(Range{s.nextOffset, window})
-	window = min(window, max(coveredBytes+t.getRoom(confidenceHigh), min(coveredBytes+t.getRoom(confidenceStream), reservedWindow)))
+	window = min(window, max(coveredBytes+t.getRoom(confidenceHigh), min(coveredBytes+t.getRoom(confidenceStream), reservedWindow), t.getWindowInDebt(s)))
 	for _, part := range [...]struct {
 		end    *int64
 		window int64

@@ -303,6 +303,9 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		if thread.foundFile, f.wasMissed = f, !isCached; f.isWritten {
 			return
 		}
+		if !isCached && !f.isRequested && t.resumeBytes > 0 {
+			t.missCountWithoutRoom++
+		}
 		isOutdated := f.isUsed && !isCached
 		t.hasOutdatedFiles = t.hasOutdatedFiles || isOutdated
 		if !f.isFound || !isCached && (!isOutdated || time.Since(t.refreshTime) >= refreshInterval) {

@@ -126,6 +126,8 @@ type plan struct {
 	// isOutOfRoom ends the pass. isIncomplete is set if it has left out anything for lack of room.
 	isOutOfRoom, isIncomplete bool
 	isRefresh, isScattered    bool
+	// lacksRoots is set if it has left out a root.
+	lacksRoots bool
 	// awaitsRoom is set until enough has been refunded for a large batch of roots.
 	awaitsRoom bool
 	// isSecondSweep selects the files whose suffixes are not recent.
@@ -160,7 +162,11 @@ func (t *task) runPlanner() time.Duration {
 	if !p.isIncomplete {
 		t.resumeBytes = 0
 	} else if !p.awaitsRoom {
-		t.resumeBytes = t.refundedBytes + t.earnedBytes + min(t.getAllowance(), t.budget.maxAheadBytes)/resumeDivisor
+		step := min(t.getAllowance(), t.budget.maxAheadBytes) / resumeDivisor
+		if p.lacksRoots && t.usesReserve() {
+			step = min(step, minReserve/2)
+		}
+		t.resumeBytes = t.refundedBytes + t.earnedBytes + step
 	}
 	p.startLoads()
 	t.mu.Unlock()
@@ -367,7 +373,12 @@ func (p *plan) proposeStart(f *file, length int64, level confidence) bool {
 		return true
 	}
 	end := min(ExtendToBlock(Range{0, length}).Length, f.getSize())
-	if room := p.getRoom(level); end-f.proposedLength > room {
+	room := p.getRoom(level)
+	if p.top != nil && f.getSize() <= minContiguousBytes { // The walk has found a small file.
+		p.markReserved(&f.dataCharge)
+		room = max(room, p.getReserveRoom())
+	}
+	if end-f.proposedLength > room {
 		end, p.isOutOfRoom, p.isIncomplete = roundDownToBlock(f.proposedLength+room), true, true
 	}
 	if end > f.proposedLength {

@@ -1,0 +1,41 @@
+package readahead
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A process can outlive its loads, and run several at once. What one prediction has wasted must not end all others.
+
+func TestWrongProfileLeavesTheWalkItsRoots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		other, shot := f.addProductionShot("/shots/a", shotLayouts["by kind"]), f.addProductionShot("/shots/b", shotLayouts["by kind"])
+		f.predictor.RecordProfile(f.caller.TaskKey, 0)
+		f.listFiles(other.layers)
+		f.readFilesOnThreads(shot.layers, 4)
+		t.Logf("%d missed lookups, %d loads", f.missedCount, f.preloadCount)
+		assert.Less(t, f.missedCount, 200)
+	})
+}
+
+func TestLoadThatFollowsAWastefulOneIsPredicted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first, second := f.addProductionShot("/shots/a", shotLayouts["by kind"]), f.addProductionShot("/shots/b", shotLayouts["by kind"])
+		f.predictor.RecordProfile(f.caller.TaskKey, 240*miB)
+		f.listFilesWithOtherTiles(slices.Concat(first.layers, first.textures))
+		f.listFiles(first.caches[len(first.caches)/2:])
+		f.readFilesOnThreads(first.layers, 4)
+		f.readTiles(first.textures, 4)
+		f.missedCount = 0
+		f.readFilesOnThreads(second.layers, 4)
+		f.readTiles(second.textures, 4)
+		missedBytes, readBytes := f.missedBytes, f.readBytes
+		f.readFilesOnThreads(second.caches[:len(second.caches)/4], 4)
+		missedShare := float64(f.missedBytes-missedBytes) / float64(f.readBytes-readBytes)
+		t.Logf("%d missed lookups, %.2f of the caches missed, %d MiB unread of %d", f.missedCount, missedShare, f.unreadBytes/miB, f.readBytes/miB)
+		assert.Less(t, f.missedCount, 250)
+		assert.Less(t, missedShare, 0.1)
+	})
+}
