@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -33,14 +34,17 @@ type batchSender struct {
 	recorder             *transferRecorder
 	// openDirectories is from the result of the last commit.
 	openDirectories [][]byte
+	// missingNames are those to delete, unless isSourceIncomplete.
+	missingNames       []*localapipb.MissingNames
+	isSourceIncomplete atomic.Bool
 }
 
 // openBatch is a batch that the peer holds until it is committed or closed.
 type openBatch struct {
 	*batchSender
 	*handle
-	entries             []transfer.Entry
-	outdatedDirectories []uint32
+	entries  []transfer.Entry
+	response *localapipb.OpenBatchResponse
 }
 
 // resolveBase fixes the commit index of a WHEN such as "now" before the scan, and for all batches.
@@ -80,6 +84,7 @@ func (s *batchSender) reportProblem(relativePath string, err error) error {
 	if s.isAtomic {
 		return addPath(err, s.localDirectory+"/"+relativePath)
 	}
+	s.isSourceIncomplete.Store(true)
 	s.recorder.addSkip(relativePath, err)
 	return nil
 }
@@ -88,16 +93,20 @@ func (s *batchSender) reportProblem(relativePath string, err error) error {
 func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (*openBatch, error) {
 	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen),
 		Umask: readUmask()}
+	method := localapipb.OpenBatchMethod
+	if request.IsDryRun = s.recorder.options.DryRun; request.IsDryRun || s.recorder.options.Delete {
+		method = localapipb.OpenMirrorBatchMethod
+	}
 	for _, entry := range entries {
 		request.Entries = append(request.Entries, entry.TransferEntry)
 	}
 	for reopenCount := 0; ; reopenCount++ {
 		var response localapipb.OpenBatchResponse
-		opened, err := s.client.openHandle(ctx, localapipb.OpenBatchMethod, request, &response)
+		opened, err := s.client.openHandle(ctx, method, request, &response)
 		if err != nil {
 			return nil, err
 		}
-		batch := &openBatch{s, opened, entries, response.OutdatedDirectories}
+		batch := &openBatch{s, opened, entries, &response}
 		batch.recordResult(response.Result)
 		if err = batch.sendFiles(ctx, response.NeededIndexes); err == nil {
 			return batch, nil
@@ -160,7 +169,7 @@ func (b *openBatch) commitOnce(ctx context.Context) error {
 	for index, entry := range b.entries {
 		saved := transfer.SavedDirectory{Result: &result, EntryIndex: uint32(index), Modes: modes[path.Clean(entry.Path)], IsPublished: b.isAtomic}
 		if saved.Modes != nil && (result.CommitIndex != 0 || result.Bases[uint32(index)] != nil) {
-			saved.HasOutdatedAttributes = slices.Contains(b.outdatedDirectories, uint32(index))
+			saved.HasOutdatedAttributes = slices.Contains(b.response.OutdatedDirectories, uint32(index))
 			// Without the record, a later publish of changed files through another peer is refused.
 			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, saved)
 		}
@@ -172,8 +181,19 @@ func (b *openBatch) recordResult(result *localapipb.BatchResult) {
 	for _, refusal := range result.Refusals {
 		b.recorder.addSkip(b.entries[refusal.EntryIndex].Path, errkind.Kind(refusal.ErrorKind).Errorf("%s", refusal.Message))
 	}
+	for _, index := range result.WrittenIndexes {
+		b.recorder.addWrittenPath(b.entries[index].Path)
+	}
 	b.recorder.addResult(TransferResult{CommitIndex: CommitIndex(result.CommitIndex), WrittenCount: result.WrittenCount, UnchangedCount: result.UnchangedCount,
 		ByteCount: result.WrittenByteCount})
+}
+
+// getSentSize is zero for a file that a dry run only opens.
+func (b *openBatch) getSentSize(index uint32) int64 {
+	if _, isUncompared := slices.BinarySearch(b.response.UncomparedIndexes, index); isUncompared {
+		return 0
+	}
+	return b.entries[index].Size
 }
 
 func (b *openBatch) sendFiles(ctx context.Context, indexes []uint32) error {
@@ -181,8 +201,8 @@ func (b *openBatch) sendFiles(ctx context.Context, indexes []uint32) error {
 	group.SetLimit(pipelineDepth)
 	for len(indexes) > 0 && groupCtx.Err() == nil {
 		fileCount, freeBytes := 0, int64(chunkSize)
-		for ; fileCount < min(len(indexes), maxFilesPerRequest) && b.entries[indexes[fileCount]].Size <= freeBytes; fileCount++ {
-			freeBytes -= b.entries[indexes[fileCount]].Size
+		for ; fileCount < min(len(indexes), maxFilesPerRequest) && b.getSentSize(indexes[fileCount]) <= freeBytes; fileCount++ {
+			freeBytes -= b.getSentSize(indexes[fileCount])
 		}
 		selected := indexes[:max(fileCount, 1)]
 		if indexes = indexes[len(selected):]; fileCount == 0 {
@@ -209,7 +229,7 @@ func (b *openBatch) sendSmallFiles(ctx context.Context, indexes []uint32) error 
 	var chunks []*localapipb.FileChunk
 	for _, index := range indexes {
 		entry := b.entries[index]
-		data := buffer[byteCount:][:entry.Size]
+		data := buffer[byteCount:][:b.getSentSize(index)]
 		file, err := transfer.OpenSource(b.localDirectory, entry)
 		if err == nil {
 			err = cmp.Or(file.ReadFull(data, 0), file.Close())

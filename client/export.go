@@ -25,7 +25,7 @@ func (c *Client) Export(ctx context.Context, path, localDirectory string, option
 	defer stream.close(ctx)
 	recorder := &transferRecorder{options: options, result: TransferResult{CommitIndex: CommitIndex(stream.message.TargetIndex)}}
 	extractor := transfer.Extractor{
-		Directory: localDirectory, Overwrites: options.Overwrite, OnProblem: recorder.addSkip,
+		Directory: localDirectory, Overwrites: options.Overwrite, IsDryRun: options.DryRun, ListsMissing: options.Delete, OnProblem: recorder.addSkip,
 		OnDroppedXattrs: func() { recorder.addResult(TransferResult{DroppedXattrCount: 1}) },
 		ListPastNames: func(ctx context.Context, relativePath string, index CommitIndex) (map[string]bool, error) {
 			names := map[string]bool{}
@@ -46,6 +46,7 @@ func (c *Client) Export(ctx context.Context, path, localDirectory string, option
 			for _, extent := range event.Extents {
 				byteCount += extent.End - extent.Offset
 			}
+			recorder.addWrittenPath(string(event.Path))
 			recorder.addResult(TransferResult{WrittenCount: 1, ByteCount: byteCount})
 		},
 		ReadExtent: func(ctx context.Context, version []byte, extent *localapipb.Extent, consume func([]byte) error) error {
@@ -56,5 +57,9 @@ func (c *Client) Export(ctx context.Context, path, localDirectory string, option
 			})
 		},
 	}
-	return recorder.finish(extractor.Run(ctx, stream.readEvents))
+	err = extractor.Run(ctx, stream.readEvents)
+	if recorder.hasSkippedDeletions = options.Delete && extractor.HasUnreadableEntries; err == nil && !extractor.HasUnreadableEntries {
+		err = extractor.DeleteMissing(ctx, recorder.addDeletion)
+	}
+	return recorder.finish(err)
 }

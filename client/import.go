@@ -77,11 +77,20 @@ func (c *Client) Import(ctx context.Context, localDirectory, path string, option
 	go func() {
 		defer close(sent)
 		for entries := range scanned {
-			if batch, err := sender.sendBatch(sendCtx, entries); err != nil {
+			batch, err := sender.sendBatch(sendCtx, entries)
+			if err != nil {
 				fail(err)
-			} else {
-				sent <- batch
+				continue
 			}
+			for _, index := range batch.response.UncoveredDirectories {
+				if options.Delete && entries[index].IsListed && err == nil {
+					err = sender.findMissingNames(sendCtx, entries[index])
+				}
+			}
+			if err != nil {
+				fail(err)
+			}
+			sent <- batch
 		}
 	}()
 	var commitErr error
@@ -92,5 +101,9 @@ func (c *Client) Import(ctx context.Context, localDirectory, path string, option
 			fail(commitErr)
 		}
 	}
-	return sender.recorder.finish(classifyPartialFailure(cmp.Or(commitErr, context.Cause(sendCtx)), sender.recorder.result.CommitIndex))
+	err := cmp.Or(commitErr, context.Cause(sendCtx))
+	if err == nil && options.Delete {
+		err = sender.deleteMissingNames(ctx)
+	}
+	return sender.recorder.finish(classifyPartialFailure(err, sender.recorder.result.CommitIndex))
 }

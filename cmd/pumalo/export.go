@@ -11,7 +11,7 @@ import (
 func init() { registerCommand(groupFiles, newExportCommand) }
 
 func newExportCommand(env *environment) *cobra.Command {
-	var shouldOverwrite bool
+	var flags transferFlags
 	command := &cobra.Command{
 		Use:   "export PATH LOCAL_DIRECTORY",
 		Short: "Copy a directory, as of one commit, to a local disk",
@@ -21,18 +21,18 @@ and owners when root runs it. With --at a past commit it needs no ring majority.
 that a publish or import from there does not replace a later save.
 
 ` + resumeHelp,
-		Example: "  pumalo export /shots/010 delivery/010 --at client-review",
+		Example: "  pumalo export /shots/010 delivery/010 --at client-review\n  pumalo export /projects /mnt/mirror --overwrite --delete --dry-run",
 		Args:    requireArguments(2, 2),
 	}
 	getAt := addAtFlag(command)
-	command.Flags().BoolVar(&shouldOverwrite, "overwrite", false, "replace local files that differ")
+	flags.register(command, "replace local files that differ", "delete every local entry that PATH lacks, for good")
 	env.addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		peer, treePath, err := env.connectToPath(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
-		err = runTransfer(env, "export", shouldOverwrite, func(options client.TransferOptions) (client.TransferResult, error) {
+		err = runTransfer(env, "export", flags, func(options client.TransferOptions) (client.TransferResult, error) {
 			return peer.Export(command.Context(), treePath, arguments[1], options, getAt())
 		})
 		if errors.Is(err, client.ErrNotDirectory) {

@@ -14,18 +14,18 @@ import (
 func init() { registerCommand(groupFiles, newImportCommand) }
 
 func newImportCommand(env *environment) *cobra.Command {
-	var shouldOverwrite bool
+	var flags transferFlags
 	var base whenFlag
 	command := &cobra.Command{
 		Use:   "import LOCAL_DIRECTORY PATH",
 		Short: "Copy a local tree of any size into the tree",
 		Long: `Import copies the content of LOCAL_DIRECTORY into the directory PATH, in parallel and with thousands of files in
 each transaction. It keeps symlinks, hard links, modes, times, extended attributes and holes, and owners when
-root runs it. Even --overwrite replaces only the versions that export or get fetched into LOCAL_DIRECTORY, that
-were saved from there, or that the tree had at --base.
+root runs it. --overwrite and --delete affect only the versions that export or get fetched into LOCAL_DIRECTORY,
+that were saved from there, or that the tree had at --base.
 
 ` + resumeHelp,
-		Example: "  pumalo import /mnt/filer/projects /projects",
+		Example: "  pumalo import /mnt/filer/projects /projects\n  pumalo import /mnt/filer/projects /projects --overwrite --delete --dry-run",
 		Args:    requireArguments(2, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			peer, treePath, err := env.connectToPath(command.Context(), arguments[1])
@@ -35,13 +35,13 @@ were saved from there, or that the tree had at --base.
 			if isInsideLocalDirectory(treePath, arguments[0]) {
 				return newUsageError("PATH %q is inside LOCAL_DIRECTORY %q, so the import would copy its own output", arguments[1], arguments[0])
 			}
-			return runTransfer(env, "import", shouldOverwrite, func(options client.TransferOptions) (client.TransferResult, error) {
+			return runTransfer(env, "import", flags, func(options client.TransferOptions) (client.TransferResult, error) {
 				options.Base = string(base)
 				return peer.Import(command.Context(), arguments[0], treePath, options)
 			})
 		},
 	}
-	command.Flags().BoolVar(&shouldOverwrite, "overwrite", false, "replace files that differ; their versions stay in history")
+	flags.register(command, "replace files that differ; their versions stay in history", "delete what LOCAL_DIRECTORY lacks; it stays in history")
 	command.Flags().Var(&base, "base", baseFlagUsage)
 	env.addJSONFlag(command)
 	return command

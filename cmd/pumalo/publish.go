@@ -30,7 +30,7 @@ the tree that the files were derived from instead: --base now replaces whatever 
 			if err != nil {
 				return err
 			}
-			err = runTransfer(env, "publish", true, func(options client.TransferOptions) (client.TransferResult, error) {
+			err = runTransfer(env, "publish", transferFlags{shouldOverwrite: true}, func(options client.TransferOptions) (client.TransferResult, error) {
 				return peer.Publish(command.Context(), arguments[0], treePath, client.PublishOptions{Base: string(base), OnProgress: options.OnProgress})
 			})
 			if errors.Is(err, errkind.TooLarge) {

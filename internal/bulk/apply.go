@@ -55,7 +55,7 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 		isApplied := entry.Action != Skip && parents[entry.Depth].Exists()
 		if isApplied {
 			previousCount := a.result.WrittenCount
-			if node, err = a.applyEntry(ctx, parents[entry.Depth], &entry); a.result.WrittenCount > previousCount && entry.LinkPath == "" {
+			if node, err = a.applyEntry(ctx, parents[entry.Depth], &entry); a.result.WrittenCount > previousCount {
 				a.result.WrittenIndexes = append(a.result.WrittenIndexes, index)
 			}
 			if err == nil && index < len(a.OpenDirectories) && !a.OpenDirectories[index].IsZero() && node.Identity != a.OpenDirectories[index] {
@@ -250,6 +250,10 @@ func (a *application) putLink(ctx context.Context, target namespace.Location, en
 		return nil
 	}
 	if isLeftOut || !entry.matchesFile(source) && !a.keptIdentities[source.Identity] {
+		if a.IsDryRun && !isLeftOut { // An earlier batch would have written it.
+			a.result.WrittenCount++
+			return nil
+		}
 		return errkind.Stale.Errorf("it is a hard link to %q, which is missing or different at the destination", entry.LinkPath)
 	}
 	if err := checkBase(entry, current); err != nil {

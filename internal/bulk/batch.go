@@ -115,7 +115,7 @@ type Result struct {
 	WrittenCount, RemovedCount int64          // of anything but directories
 	UnchangedCount             int64
 	Refusals                   map[int]error // by entry index, with SkipsRefusals
-	// WrittenIndexes are the entries of the regular and special files in WrittenCount, without further hard links.
+	// WrittenIndexes are the entries of WrittenCount.
 	WrittenIndexes []int
 	// CompleteDirectories has, by entry index, the directories that no later batch continues.
 	CompleteDirectories map[int]id.Identity

@@ -124,6 +124,11 @@ func (c *comparer) requireSameContent(entry *Entry, existing tree.Node, mayBeEqu
 // ExpectsSameContent reports, after Compare, whether the commit refuses e unless it has the content of the existing file.
 func (e *Entry) ExpectsSameContent() bool { return e.contentRefusal != nil }
 
+// HasOtherNames reports, after Compare, whether e is a directory whose destination has names that the batch lacks.
+func (e *Entry) HasOtherNames() bool {
+	return e.Action == Put && e.Template.Kind == version.KindDirectory && !e.coversDirectory
+}
+
 func (c *comparer) markCoveredDirectories() {
 	existingCounts := make([]int64, len(c.Entries))
 	for index := 1; index < len(c.Entries); index++ {

@@ -171,7 +171,9 @@ func (c *comparer) checkNotDeleted(ctx context.Context, entry *Entry, origin Ori
 		}
 		return nil
 	case origin.HasName:
-		return errDeleted
+		if err := c.refuseUnlessOwnDeletion(ctx, origin, origin.FetchIndex, directory.Identity, entry.Name); err != nil {
+			return err
+		}
 	}
 	for position, index := range slices.Concat(origin.listSeenIndexes(len(origin.OwnCommits)), origin.EarlierExports) {
 		if directory.Pointer.Index <= id.CommitIndex(index) {
@@ -179,14 +181,31 @@ func (c *comparer) checkNotDeleted(ctx context.Context, entry *Entry, origin Ori
 		}
 		earlier, err := c.lookupAt(ctx, id.CommitIndex(index), directory.Identity, entry.Name)
 		switch {
-		case earlier.Exists() && origin.hasSeen(earlier), earlier.IsPurged(),
-			errors.Is(err, errkind.Expired) && position == 0 && precedesExport:
+		case earlier.Exists() && origin.hasSeen(earlier):
+			if err := c.refuseUnlessOwnDeletion(ctx, origin, id.CommitIndex(index), directory.Identity, entry.Name); err != nil {
+				return err
+			}
+		case earlier.IsPurged(), errors.Is(err, errkind.Expired) && position == 0 && precedesExport:
 			return errDeleted
 		case err != nil && !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound):
 			return err
 		}
 	}
 	return nil
+}
+
+// refuseUnlessOwnDeletion returns errDeleted, unless an import from the same local directory has deleted name after seenIndex.
+func (c *comparer) refuseUnlessOwnDeletion(ctx context.Context, origin Origin, seenIndex id.CommitIndex, directory id.Identity, name string) error {
+	for _, index := range origin.OwnCommits {
+		if id.CommitIndex(index) <= seenIndex || slices.Contains(origin.ExactCommits, index) { // No deletion is exact.
+			continue
+		}
+		before, _ := c.lookupAt(ctx, id.CommitIndex(index-1), directory, name)
+		if after, err := c.lookupAt(ctx, id.CommitIndex(index), directory, name); before.Exists() && err == nil && !after.Exists() {
+			return nil
+		}
+	}
+	return errDeleted
 }
 
 // checkKeptContent completes the contentRefusal of entry once replacement, its new version, has its content.

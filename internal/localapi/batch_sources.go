@@ -20,7 +20,7 @@ import (
 type sourceDirectory struct {
 	// destinationPath is its path in the tree.
 	destinationPath string
-	key             uint64
+	key, parentKey  uint64 // parentKey is zero for the top
 	permissions     *localapipb.Permissions
 	hasFiles        bool
 	// localRecord is the one that is stored with the directory, and peerRecord that of this peer. Either may be nil.
@@ -42,6 +42,9 @@ func (s *Server) loadBatchSources(uid uint32, request *localapipb.OpenBatchReque
 		}
 		if version.GetKind(entry.Mode) == version.KindDirectory {
 			sources[index] = &sourceDirectory{destinationPath: path.Join(names...), key: entry.SourceKey, permissions: entry.GetPermissions()}
+			if depth > 0 {
+				sources[index].parentKey = parents[depth-1].key
+			}
 			if parents = append(parents, sources[index]); !entry.FetchRecord.IsOfOtherCluster(s.ClusterID) {
 				sources[index].localRecord = entry.FetchRecord
 			}
@@ -78,27 +81,31 @@ func (sources batchSources) newOriginFinder() func(int, id.Identity, string) bul
 		origins[index] = source.newOrigin()
 	}
 	return func(directoryIndex int, directory id.Identity, name string) bulk.Origin {
-		source, origin := sources[directoryIndex], origins[directoryIndex]
-		record := cmp.Or(source.localRecord, source.peerRecord)
-		if record == nil {
-			return origin
-		}
-		origin.IsDeleted = record.HasDeletedName(name)
-		key := localapipb.NewFetchBase(directory, source.destinationPath, 0).WithName(name)
-		if base := record.FindBase(key); base != nil {
-			origin.IsFetched, origin.IsReplaced, origin.HasName = !base.IsSaved, base.Directory != key.Directory, base.NameHash != 0
-			if origin.Fetched.Mode, origin.Fetched.LacksXattrs = base.LocalMode, base.LacksXattrs; origin.HasName {
-				origin.Fetched.Modes = nil
-			}
-			if !base.LacksXattrs { // Only a copy that get has made differs in these ways.
-				origin.Fetched.Modes, origin.Fetched.Groups = nil, nil
-			}
-			if !origin.IsReplaced {
-				origin.FetchIndex, origin.InodeNumber, origin.AttributeIndex = id.CommitIndex(base.CommitIndex), base.File, id.CommitIndex(base.AttributeIndex)
-			}
-		}
+		return sources[directoryIndex].findOrigin(origins[directoryIndex], directory, name)
+	}
+}
+
+// findOrigin completes origin, the result of newOrigin, for the file name in directory.
+func (d *sourceDirectory) findOrigin(origin bulk.Origin, directory id.Identity, name string) bulk.Origin {
+	record := cmp.Or(d.localRecord, d.peerRecord)
+	if record == nil {
 		return origin
 	}
+	origin.IsDeleted = record.HasDeletedName(name)
+	key := localapipb.NewFetchBase(directory, d.destinationPath, 0).WithName(name)
+	if base := record.FindBase(key); base != nil {
+		origin.IsFetched, origin.IsReplaced, origin.HasName = !base.IsSaved, base.Directory != key.Directory, base.NameHash != 0
+		if origin.Fetched.Mode, origin.Fetched.LacksXattrs = base.LocalMode, base.LacksXattrs; origin.HasName {
+			origin.Fetched.Modes = nil
+		}
+		if !base.LacksXattrs { // Only a copy that get has made differs in these ways.
+			origin.Fetched.Modes, origin.Fetched.Groups = nil, nil
+		}
+		if !origin.IsReplaced {
+			origin.FetchIndex, origin.InodeNumber, origin.AttributeIndex = id.CommitIndex(base.CommitIndex), base.File, id.CommitIndex(base.AttributeIndex)
+		}
+	}
+	return origin
 }
 
 func decodeFetchedAttributes(record *localapipb.FetchRecord) bulk.FetchedAttributes {
@@ -150,12 +157,17 @@ func (s *Server) recordBatch(batch *stagedBatch, result bulk.Result, message *lo
 		destination, isComplete := result.CompleteDirectories[index]
 		hasNewPermissions := isComplete && batch.SkipsRefusals && !proto.Equal(source.findPermissionBase(destination), source.permissions)
 		hasSaves := source.hasFiles && (message.CommitIndex != 0 || message.Bases[uint32(index)] != nil)
-		if source.key == 0 || !hasSaves && !hasNewPermissions {
+		link := &localapipb.SourceLink{ParentKey: source.parentKey, Directory: destination.InodeNumber()}
+		hasNewLink := isComplete && source.parentKey != 0 && !source.peerRecord.HasLink(link)
+		if source.key == 0 || !hasSaves && !hasNewPermissions && !hasNewLink {
 			continue
 		}
 		edits[source.key] = func(record *localapipb.FetchRecord) {
 			if hasSaves {
 				record.AddBatch(message, uint32(index), batch.outdatedDirectories[index])
+			}
+			if hasNewLink {
+				record.AddLink(link)
 			}
 			if hasNewPermissions {
 				record.SetDirectory(&localapipb.DirectoryBase{Directory: destination.InodeNumber(), Local: source.permissions, UnixNano: time.Now().UnixNano()})

@@ -26,6 +26,7 @@ const (
 
 func init() {
 	addMethod(localapipb.OpenBatchMethod, (*Server).handleOpenBatch)
+	addMethod(localapipb.OpenMirrorBatchMethod, (*Server).handleOpenBatch)
 	addMethod(localapipb.WriteBatchMethod, (*Server).handleWriteBatch)
 	addMethod(localapipb.CommitBatchMethod, (*Server).handleCommitBatch)
 }
@@ -53,6 +54,21 @@ type stagedFile struct {
 	isClosed          bool // also after a failure, so that content with a missing part is never saved
 	isComplete        bool
 	failure           error // answers the chunks that were in flight
+	// assumedContent, if not nil, stands for the content that a dry run does not receive.
+	assumedContent *version.Content
+}
+
+// planDryRun reports whether a dry run needs no data of the file, which then has only holes. It compares hashes, which differ for
+// equal bytes if the replaced file has patches. Such a file counts as equal if its modification time is.
+func (f *stagedFile) planDryRun(hasSameTime bool) (isUncompared bool) {
+	replaced := f.putter.replaced
+	if replaced.Size == f.size && replaced.IsCanonical() {
+		return false
+	}
+	if f.receivedByteCount = f.size; replaced.Size == f.size && hasSameTime {
+		f.assumedContent = &replaced
+	}
+	return true
 }
 
 func (b *stagedBatch) release() {
@@ -83,6 +99,7 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	// The trailing slash follows a symlink to a directory.
 	batch := &stagedBatch{files: map[uint32]*stagedFile{}, Batch: bulk.Batch{Namespace: s.Namespace, Credentials: s.getCredentials(ctx, caller),
 		Path: strings.TrimRight(string(request.Path), "/") + "/", Entries: make([]bulk.Entry, len(request.Entries)), SkipsRefusals: !request.IsAtomic}}
+	batch.IsDryRun = request.IsDryRun
 	for index, entry := range request.Entries {
 		batch.Entries[index] = decodeTransferEntry(entry)
 	}
@@ -112,6 +129,9 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	}
 	newByteCounts := map[id.Identity]*atomic.Int64{}
 	for index, entry := range batch.Entries {
+		if entry.HasOtherNames() {
+			response.UncoveredDirectories = append(response.UncoveredDirectories, uint32(index))
+		}
 		if entry.Action == bulk.Put && entry.Template.Kind == version.KindFile && entry.LinkPath == "" {
 			directory, existing := comparison.Directories[index], comparison.Existing[index]
 			newByteCounts[directory] = cmp.Or(newByteCounts[directory], new(atomic.Int64))
@@ -120,7 +140,10 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 				isResumed := !request.IsAtomic && existing.Root.Content.Size == entry.Size && existing.Root.ModifyTime.Equal(entry.Template.ModifyTime)
 				putter.replaced, putter.skipsReplacedBlocks = existing.Root.Content, isResumed || entry.ExpectsSameContent()
 			}
-			batch.files[uint32(index)] = &stagedFile{size: entry.Size, putter: putter}
+			file := &stagedFile{size: entry.Size, putter: putter}
+			if batch.files[uint32(index)] = file; batch.IsDryRun && file.planDryRun(existing.Exists() && existing.Root.ModifyTime.Equal(entry.Template.ModifyTime)) {
+				response.UncomparedIndexes = append(response.UncomparedIndexes, uint32(index))
+			}
 			response.NeededIndexes = append(response.NeededIndexes, uint32(index))
 			if entry.Size <= version.MaxInlineSize {
 				inlineBytes += max(entry.Size, 0)
@@ -189,6 +212,10 @@ func (b *stagedBatch) writeChunk(ctx context.Context, chunk *localapipb.FileChun
 	if err := file.editor.WriteAt(ctx, chunk.Data, chunk.Offset); err != nil || !chunk.IsLast {
 		return err
 	}
+	if file.assumedContent != nil {
+		b.Entries[chunk.EntryIndex].Template.Content = *file.assumedContent
+		return nil
+	}
 	if err := file.editor.Truncate(ctx, file.size); err != nil {
 		return err
 	}
@@ -233,9 +260,14 @@ func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, requ
 	message := encodeBatchResult(result)
 	message.ClusterId = s.ClusterID
 	for _, index := range result.WrittenIndexes {
+		message.WrittenIndexes = append(message.WrittenIndexes, uint32(index))
 		if file := files[uint32(index)]; file != nil {
 			message.WrittenByteCount += file.receivedByteCount
 		}
+	}
+	if batch.IsDryRun {
+		message.OpenDirectories = nil
+		return message, nil
 	}
 	if !batch.SkipsRefusals {
 		message.Bases = map[uint32]*localapipb.FetchBase{}

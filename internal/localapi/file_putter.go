@@ -28,6 +28,9 @@ type filePutter struct {
 // loadReplacedBlocks precedes the first Put. The blocks below an unreadable tree node are stored again, and so is all of a file
 // of which a block has no holder.
 func (p *filePutter) loadReplacedBlocks(ctx context.Context) error {
+	if p.batch.IsDryRun {
+		return nil
+	}
 	p.isReplacedBlock = map[id.Hash]bool{}
 	err := p.batch.Namespace.Tree.Versions.WalkContent(ctx, p.replaced, version.Visitor{
 		VisitBlock: func(hash id.Hash, _ bool) bool {
@@ -49,6 +52,9 @@ func (p *filePutter) loadReplacedBlocks(ctx context.Context) error {
 
 // Put implements version.Putter.
 func (p *filePutter) Put(ctx context.Context, data []byte) (id.Hash, error) {
+	if p.batch.IsDryRun {
+		return id.HashBlock(data), nil
+	}
 	var hash id.Hash
 	if len(p.isReplacedBlock) > 0 {
 		hash = id.HashBlock(data)

@@ -25,12 +25,16 @@ type sourceRecordStore struct {
 	updateMu  sync.Mutex
 }
 
+func (s *sourceRecordStore) getShardPath(uid uint32, shard uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%016x-%d/%03x", s.clusterID, uid, shard))
+}
+
 // groupByShard returns keys by the path of their file.
 func (s *sourceRecordStore) groupByShard(uid uint32, keys []uint64) map[string][]uint64 {
 	groups := map[string][]uint64{}
 	for _, key := range keys {
 		if s.directory != "" && key != 0 {
-			shardPath := filepath.Join(s.directory, fmt.Sprintf("%016x-%d/%03x", s.clusterID, uid, key%sourceShardCount))
+			shardPath := s.getShardPath(uid, key%sourceShardCount)
 			groups[shardPath] = append(groups[shardPath], key)
 		}
 	}
@@ -57,6 +61,22 @@ func (s *sourceRecordStore) load(uid uint32, keys []uint64) map[uint64]*localapi
 		}
 	}
 	return records
+}
+
+// sourceLink is a localapipb.SourceLink as a map key.
+type sourceLink struct{ parentKey, directory uint64 }
+
+// listLinkedKeys reads all records of a user, and returns the key of each of their links.
+func (s *sourceRecordStore) listLinkedKeys(uid uint32) map[sourceLink]uint64 {
+	keys := map[sourceLink]uint64{}
+	for shard := uint64(0); s.directory != "" && shard < sourceShardCount; shard++ {
+		for _, stored := range readShard(s.getShardPath(uid, shard)) {
+			for _, link := range stored.Record.GetLinks() {
+				keys[sourceLink{link.ParentKey, link.Directory}] = stored.SourceKey
+			}
+		}
+	}
+	return keys
 }
 
 // update applies each of edits to the record of its key. A full shard drops the records that changed longest ago.

@@ -30,7 +30,8 @@ const (
 	maxRunLength = 64
 	// incompleteMode is the mode of a directory until it is finished. The sticky bit has no effect on a private
 	// directory, so a resumed export takes it as a mark. Directories that existed before keep their other attributes.
-	incompleteMode = unix.S_ISVTX | 0o700
+	incompleteMode   = unix.S_ISVTX | 0o700
+	absentDescriptor = -1
 )
 
 // Extractor writes the events of an export to a local directory. It follows no symlink below the top. The callbacks
@@ -39,6 +40,10 @@ type Extractor struct {
 	Directory string
 	// Overwrites replaces a local file that differs, instead of reporting it as a problem.
 	Overwrites bool
+	// IsDryRun makes the same comparisons and calls, and changes nothing.
+	IsDryRun bool
+	// ListsMissing prepares DeleteMissing.
+	ListsMissing bool
 	// ReadExtent passes the bytes of part of a version to consume, in order.
 	ReadExtent func(ctx context.Context, version []byte, extent *localapipb.Extent, consume func([]byte) error) error
 	// ListPastNames, which may be nil, returns the names that the directory at relativePath had at an earlier commit.
@@ -49,6 +54,13 @@ type Extractor struct {
 	OnProblem func(relativePath string, err error)
 	// OnDroppedXattrs is called for an entry whose extended attributes the local file system does not support.
 	OnDroppedXattrs func()
+
+	// HasUnreadableEntries is set by Run if the export lacks an entry that the caller may not read.
+	HasUnreadableEntries bool
+
+	startTime    time.Time
+	mu           sync.Mutex
+	missingPaths []string // guarded by mu
 
 	writers errgroup.Group
 	// fail ends the export. It is called before a directory is released, so an unfinished one gets no attributes.
@@ -62,13 +74,15 @@ type Extractor struct {
 // localDirectory gets its attributes when its last user releases it, because creating entries changes its
 // modification time and needs write permission.
 type localDirectory struct {
-	descriptor int
+	descriptor int // absentDescriptor in a dry run that would create the directory
 	event      *localapipb.StreamEvent
 	parent     *localDirectory
 	isCreated  bool // by this export, or by one that was interrupted
 	// mergedPermissions, if not nil, are those that a directory which existed before is changed to.
 	mergedPermissions *localapipb.Permissions
 	userCount         atomic.Int32
+	// hasProblems is set if an entry in or below the directory is left out.
+	hasProblems atomic.Bool
 
 	// olderNames are those that the directory had before this export. keptNames are the ones that it leaves as they are.
 	olderNames map[string]bool
@@ -83,10 +97,17 @@ type localDirectory struct {
 
 // addProblem notes that the entry name was left out.
 func (d *localDirectory) addProblem(name string) {
-	if d.olderNames[name] {
+	if d.markProblem(); d.olderNames[name] {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.keptNames = append(d.keptNames, name)
+	}
+}
+
+// markProblem accepts a nil directory.
+func (d *localDirectory) markProblem() {
+	for ; d != nil; d = d.parent {
+		d.hasProblems.Store(true)
 	}
 }
 
@@ -100,16 +121,20 @@ func (d *localDirectory) addExportedName(name string) {
 	}
 }
 
+func (d *localDirectory) readOlderNames(readNames func(directory string) ([]string, error)) error {
+	names, err := readNames(getDescriptorPath(d.descriptor))
+	d.olderNames, d.exportedNames = make(map[string]bool, len(names)), map[string]bool{}
+	for _, name := range names {
+		d.olderNames[name] = true
+	}
+	return err
+}
+
 // beginFetch precedes the first file, so that the record also holds for an export that is killed.
 func (d *localDirectory) beginFetch(isEmpty bool) error {
 	if !isEmpty {
-		names, err := RemoveAbandonedFiles(getDescriptorPath(d.descriptor))
-		if err != nil {
+		if err := d.readOlderNames(RemoveAbandonedFiles); err != nil {
 			return err
-		}
-		d.olderNames, d.exportedNames = make(map[string]bool, len(names)), map[string]bool{}
-		for _, name := range names {
-			d.olderNames[name] = true
 		}
 	}
 	if d.event.Base == nil { // from a peer of an earlier release
@@ -178,6 +203,8 @@ func (x *Extractor) findDeletedNames(ctx context.Context, d *localDirectory) (de
 type linkSource struct {
 	done      chan struct{}
 	isPresent bool
+	// isPlanned is set if a dry run would have written the file.
+	isPlanned bool
 }
 
 type pendingFile struct {
@@ -190,7 +217,7 @@ func (x *Extractor) Run(ctx context.Context, readEvents func(ctx context.Context
 	ctx, x.fail = context.WithCancelCause(ctx)
 	defer x.fail(nil)
 	x.writers.SetLimit(extractConcurrency)
-	x.linkSources = map[string]*linkSource{}
+	x.linkSources, x.startTime = map[string]*linkSource{}, time.Now()
 	if err := readEvents(ctx, func(event *localapipb.StreamEvent) error { return x.addEvent(ctx, event) }); err != nil {
 		x.fail(err)
 	}
@@ -205,6 +232,7 @@ func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent)
 			x.openDirectories[depth].addExportedName(path.Base(string(event.Path)))
 			x.openDirectories[depth].addProblem(path.Base(string(event.Path)))
 		}
+		x.HasUnreadableEntries = true
 		x.OnProblem(string(event.Path), errkind.AccessDenied)
 		return nil
 	}
@@ -226,7 +254,9 @@ func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent)
 		var directory *localDirectory
 		if parent := x.openDirectories[depth-1]; parent != nil {
 			var err error
-			directory, err = x.openDirectory(parent, string(entry.Name), event)
+			if directory, err = x.openDirectory(parent, string(entry.Name), event); err != nil {
+				parent.markProblem()
+			}
 			x.reportError(event, err)
 		}
 		x.openDirectories = append(x.openDirectories, directory)
@@ -259,8 +289,10 @@ func isValidName(name string) bool {
 
 func (x *Extractor) enterTop(event *localapipb.StreamEvent) error {
 	parentPath, _ := path.Split(strings.TrimRight(x.Directory, "/"))
-	if err := os.MkdirAll(parentPath+".", 0o777); err != nil {
-		return err
+	if !x.IsDryRun {
+		if err := os.MkdirAll(parentPath+".", 0o777); err != nil {
+			return err
+		}
 	}
 	top, err := x.openDirectory(nil, x.Directory, event)
 	if err != nil {
@@ -270,33 +302,70 @@ func (x *Extractor) enterTop(event *localapipb.StreamEvent) error {
 	return nil
 }
 
-// openDirectory creates the directory if it is missing. Without a parent, name is a path.
+// openDirectory takes name for a path if parent is nil.
 func (x *Extractor) openDirectory(parent *localDirectory, name string, event *localapipb.StreamEvent) (*localDirectory, error) {
 	parentDescriptor, flags := unix.AT_FDCWD, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC
 	if parent != nil {
 		parentDescriptor, flags = parent.descriptor, flags|unix.O_NOFOLLOW
 	}
-	createErr := unix.Mkdirat(parentDescriptor, name, incompleteMode)
-	if createErr != nil && !errors.Is(createErr, unix.EEXIST) {
-		return nil, createErr
+	directory := &localDirectory{descriptor: absentDescriptor, event: event, parent: parent}
+	var err error
+	if !x.IsDryRun {
+		err = directory.create(parentDescriptor, name, flags, x.Overwrites)
+	} else if parentDescriptor != absentDescriptor {
+		err = directory.openIfPresent(parentDescriptor, name, flags)
 	}
-	descriptor, err := unix.Openat(parentDescriptor, name, flags, 0)
 	if err != nil {
+		directory.close()
 		return nil, err
-	}
-	var status unix.Stat_t
-	directory := &localDirectory{descriptor: descriptor, event: event, parent: parent,
-		isCreated: createErr == nil || (unix.Fstat(descriptor, &status) == nil && status.Mode&(unix.S_ISVTX|0o777) == incompleteMode)}
-	if err = directory.beginFetch(createErr == nil); err == nil && !directory.isCreated {
-		err = directory.mergePermissions(x.Overwrites)
-	}
-	if err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	if directory.userCount.Store(1); parent != nil {
 		parent.userCount.Add(1)
 	}
 	return directory, nil
+}
+
+// create opens the directory, which it creates if it is missing.
+func (d *localDirectory) create(parentDescriptor int, name string, flags int, overwrites bool) error {
+	createErr := unix.Mkdirat(parentDescriptor, name, incompleteMode)
+	if createErr != nil && !errors.Is(createErr, unix.EEXIST) {
+		return createErr
+	}
+	descriptor, err := unix.Openat(parentDescriptor, name, flags, 0)
+	if err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	d.descriptor, d.isCreated = descriptor, createErr == nil || (unix.Fstat(descriptor, &status) == nil && status.Mode&(unix.S_ISVTX|0o777) == incompleteMode)
+	if err := d.beginFetch(createErr == nil); err != nil || d.isCreated {
+		return err
+	}
+	return d.mergePermissions(overwrites)
+}
+
+// openIfPresent is create for a dry run.
+func (d *localDirectory) openIfPresent(parentDescriptor int, name string, flags int) error {
+	descriptor, err := unix.Openat(parentDescriptor, name, flags, 0)
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	d.descriptor = descriptor
+	return d.readOlderNames(func(directory string) ([]string, error) {
+		file, err := os.Open(directory)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return listNames(file)
+	})
+}
+
+func (d *localDirectory) close() {
+	if d.descriptor != absentDescriptor {
+		_ = unix.Close(d.descriptor) // It was only read.
+	}
 }
 
 func (x *Extractor) leaveDirectories(ctx context.Context, depth int) {
@@ -317,7 +386,10 @@ func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirect
 		} else if directory.mergedPermissions != nil && ctx.Err() == nil {
 			x.reportError(directory.event, unix.Fchmod(directory.descriptor, directory.mergedPermissions.Mode))
 		}
-		_ = unix.Close(directory.descriptor) // it was only read
+		if x.ListsMissing {
+			x.noteMissingNames(directory)
+		}
+		directory.close()
 	}
 }
 

@@ -28,6 +28,9 @@ func (x *Extractor) writeFile(ctx context.Context, top, directory *localDirector
 	if isSettled, err := x.checkExisting(ctx, top, parent, file); isSettled || err != nil {
 		return err
 	}
+	if x.IsDryRun {
+		return x.planFile(ctx, parent, file)
+	}
 	temporaryName := NewTemporaryName()
 	err := x.createNode(ctx, top, parent, temporaryName, file)
 	if err == nil {
@@ -47,10 +50,27 @@ func (x *Extractor) writeFile(ctx context.Context, top, directory *localDirector
 	return err
 }
 
+// planFile is the rest of writeFile in a dry run.
+func (x *Extractor) planFile(ctx context.Context, parent int, file pendingFile) error {
+	var status unix.Stat_t
+	if unix.Fstatat(parent, string(file.Entry.Name), &status, unix.AT_SYMLINK_NOFOLLOW) == nil && status.Mode&unix.S_IFMT == unix.S_IFDIR {
+		return unix.EISDIR
+	}
+	if len(file.Entry.LinkPath) > 0 {
+		if err := file.waitForLinkSource(ctx); err != nil {
+			return err
+		}
+	} else if file.link != nil {
+		file.link.isPlanned = true
+	}
+	x.OnFile(file.StreamEvent, false)
+	return nil
+}
+
 // checkExisting reports whether parent has a copy of file already. It fails if it has another file, which must stay.
 func (x *Extractor) checkExisting(ctx context.Context, top *localDirectory, parent int, file pendingFile) (isCopy bool, err error) {
 	var status unix.Stat_t
-	if err := unix.Fstatat(parent, string(file.Entry.Name), &status, unix.AT_SYMLINK_NOFOLLOW); errors.Is(err, unix.ENOENT) {
+	if err := unix.Fstatat(parent, string(file.Entry.Name), &status, unix.AT_SYMLINK_NOFOLLOW); parent == absentDescriptor || errors.Is(err, unix.ENOENT) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -141,8 +161,8 @@ func createLink(ctx context.Context, top *localDirectory, parent int, name strin
 	})
 }
 
-// withLinkSource waits for the first name of file, and calls use with it. It follows no symlink on the way.
-func withLinkSource(ctx context.Context, top *localDirectory, file pendingFile, use func(directory int, name string) error) error {
+// waitForLinkSource fails if the first name of file was left out.
+func (file pendingFile) waitForLinkSource(ctx context.Context) error {
 	if file.link != nil {
 		select {
 		case <-file.link.done: // its run started before this one
@@ -152,6 +172,14 @@ func withLinkSource(ctx context.Context, top *localDirectory, file pendingFile, 
 	}
 	if file.link == nil || !file.link.isPresent {
 		return errkind.Exists.Errorf("it is a hard link to %q, which was left out", file.Entry.LinkPath)
+	}
+	return nil
+}
+
+// withLinkSource waits for the first name of file, and calls use with it, unless a dry run has not written it. It follows no symlink.
+func withLinkSource(ctx context.Context, top *localDirectory, file pendingFile, use func(directory int, name string) error) error {
+	if err := file.waitForLinkSource(ctx); err != nil || file.link.isPlanned {
+		return err
 	}
 	directoryPath, name := path.Split(string(file.Entry.LinkPath))
 	directory, err := openBelow(top.descriptor, directoryPath)

@@ -68,7 +68,11 @@ func (d *localDirectory) mergePermissions(overwrites bool) error {
 // has left as it is stays one for the next import.
 func (d *localDirectory) newDirectoryBase() (*localapipb.DirectoryBase, error) {
 	base := &localapipb.DirectoryBase{Directory: d.event.Base.Directory, Tree: d.event.Entry.GetPermissions(), UnixNano: time.Now().UnixNano()}
-	if earlier := d.earlierRecord.FindDirectory(base.Directory); earlier != nil && !d.isCreated && d.mergedPermissions == nil {
+	earlier := d.earlierRecord.FindDirectory(base.Directory)
+	if base.SubtreeIndex = d.event.Base.CommitIndex; d.hasProblems.Load() {
+		base.SubtreeIndex = min(earlier.GetSubtreeIndex(), base.SubtreeIndex)
+	}
+	if earlier != nil && !d.isCreated && d.mergedPermissions == nil {
 		base.Local, base.UnixNano = earlier.Local, earlier.UnixNano
 		return base, nil
 	}

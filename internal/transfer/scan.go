@@ -32,6 +32,8 @@ type Entry struct {
 	Path string
 	// HasDroppedXattrs is set if the entry has an ACL or another extended attribute that the tree cannot store.
 	HasDroppedXattrs bool
+	// IsListed is set for a directory in the first batch that has it.
+	IsListed bool
 
 	inode      inodeKey
 	changeTime unix.Timespec
@@ -119,17 +121,29 @@ func (s *Scanner) addEntry(entry Entry, localPath string) error {
 // readDirectory sets the names, the SourceKey and the FetchRecord of e. The record is read before the files are, so it describes no later fetch.
 func (e *Entry) readDirectory(directory *os.File) (err error) {
 	e.SourceKey = getSourceKey(int(directory.Fd()), e.inode.number)
-	if e.names, err = listNames(directory); err == nil && len(e.names) > 0 { // An empty directory needs no record, and may not be searchable.
-		e.FetchRecord, _, err = readFetchRecord(getDescriptorPath(int(directory.Fd())))
+	if e.names, err = listNames(directory); err != nil {
+		return err
+	}
+	e.IsListed = true
+	if e.FetchRecord, _, err = readFetchRecord(getDescriptorPath(int(directory.Fd()))); len(e.names) == 0 { // It may not be searchable.
+		return nil
 	}
 	return err
 }
+
+// LacksName reports whether a transfer would copy name, and the directory, which IsListed, does not have it.
+func (e *Entry) LacksName(name string) bool {
+	_, isFound := slices.BinarySearch(e.names, name)
+	return !isFound && !isUncopiedName(name)
+}
+
+func isUncopiedName(name string) bool { return name == fetchRecordFileName || isTemporaryName(name) }
 
 // listNames returns the names that a transfer copies, in order.
 func listNames(directory *os.File) ([]string, error) {
 	names, err := directory.Readdirnames(-1)
 	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return name == fetchRecordFileName || isTemporaryName(name) }), errors.Unwrap(err)
+	return slices.DeleteFunc(names, isUncopiedName), errors.Unwrap(err)
 }
 
 func (s *Scanner) addChildren(directory Entry, localPath string, names []string) error {

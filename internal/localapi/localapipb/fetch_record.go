@@ -200,6 +200,19 @@ func (r *FetchRecord) AddFetchedAttributes(mode, group *FetchedAttribute) {
 	}
 }
 
+// AddLink records a destination of the local directory, and forgets all but the last few.
+func (r *FetchRecord) AddLink(link *SourceLink) {
+	r.Links = appendNewest(r.Links, link)
+	r.Links = r.Links[max(len(r.Links)-maxDirectoryBases, 0):]
+}
+
+// HasLink reports whether AddLink has recorded link. r may be nil.
+func (r *FetchRecord) HasLink(link *SourceLink) bool {
+	return slices.ContainsFunc(r.GetLinks(), func(known *SourceLink) bool {
+		return known.ParentKey == link.ParentKey && known.Directory == link.Directory
+	})
+}
+
 // AddUser records who has fetched files. Root's copies keep their owners.
 func (r *FetchRecord) AddUser(uid, gid uint32) {
 	if uid != 0 {

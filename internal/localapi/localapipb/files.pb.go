@@ -907,7 +907,8 @@ type DirectoryBase struct {
 	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"` // the inode number in the tree
 	Tree          *Permissions           `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`             // absent after an import
 	Local         *Permissions           `protobuf:"bytes,3,opt,name=local,proto3" json:"local,omitempty"`
-	UnixNano      int64                  `protobuf:"varint,4,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"` // when local was recorded
+	UnixNano      int64                  `protobuf:"varint,4,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`              // when local was recorded
+	SubtreeIndex  uint64                 `protobuf:"varint,30,opt,name=subtree_index,json=subtreeIndex,proto3" json:"subtree_index,omitempty"` // the commit of the last export that left out nothing in or below the directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +967,13 @@ func (x *DirectoryBase) GetLocal() *Permissions {
 func (x *DirectoryBase) GetUnixNano() int64 {
 	if x != nil {
 		return x.UnixNano
+	}
+	return 0
+}
+
+func (x *DirectoryBase) GetSubtreeIndex() uint64 {
+	if x != nil {
+		return x.SubtreeIndex
 	}
 	return 0
 }
@@ -1095,6 +1103,7 @@ type FetchRecord struct {
 	ExportedNames         []byte                 `protobuf:"bytes,14,opt,name=exported_names,json=exportedNames,proto3" json:"exported_names,omitempty"` // a Bloom filter of the names that the last export had
 	ClusterId             uint64                 `protobuf:"fixed64,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`           // of every commit index and inode number; zero in a record of 0.3.0 or earlier
 	Directories           []*DirectoryBase       `protobuf:"bytes,16,rep,name=directories,proto3" json:"directories,omitempty"`                          // oldest first
+	Links                 []*SourceLink          `protobuf:"bytes,30,rep,name=links,proto3" json:"links,omitempty"`                                      // only in a peer's record; oldest first
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1241,6 +1250,66 @@ func (x *FetchRecord) GetDirectories() []*DirectoryBase {
 	return nil
 }
 
+func (x *FetchRecord) GetLinks() []*SourceLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// SourceLink states that a local directory was saved to a directory of the tree, as part of its local parent.
+type SourceLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ParentKey     uint64                 `protobuf:"fixed64,1,opt,name=parent_key,json=parentKey,proto3" json:"parent_key,omitempty"`
+	Directory     uint64                 `protobuf:"fixed64,2,opt,name=directory,proto3" json:"directory,omitempty"` // the inode number in the tree
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceLink) Reset() {
+	*x = SourceLink{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceLink) ProtoMessage() {}
+
+func (x *SourceLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceLink.ProtoReflect.Descriptor instead.
+func (*SourceLink) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SourceLink) GetParentKey() uint64 {
+	if x != nil {
+		return x.ParentKey
+	}
+	return 0
+}
+
+func (x *SourceLink) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
 // SourceRecords is one file of a peer's records of local directories.
 type SourceRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1251,7 +1320,7 @@ type SourceRecords struct {
 
 func (x *SourceRecords) Reset() {
 	*x = SourceRecords{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1332,7 @@ func (x *SourceRecords) String() string {
 func (*SourceRecords) ProtoMessage() {}
 
 func (x *SourceRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1345,7 @@ func (x *SourceRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRecords.ProtoReflect.Descriptor instead.
 func (*SourceRecords) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceRecords) GetRecords() []*SourceRecord {
@@ -1296,7 +1365,7 @@ type SourceRecord struct {
 
 func (x *SourceRecord) Reset() {
 	*x = SourceRecord{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1377,7 @@ func (x *SourceRecord) String() string {
 func (*SourceRecord) ProtoMessage() {}
 
 func (x *SourceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1390,7 @@ func (x *SourceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRecord.ProtoReflect.Descriptor instead.
 func (*SourceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceRecord) GetSourceKey() uint64 {
@@ -1350,7 +1419,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1431,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1444,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRequest) GetVersion() []byte {
@@ -1416,7 +1485,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1497,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1510,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadResponse) GetSlices() [][]byte {
@@ -1467,7 +1536,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1548,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1561,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -1514,7 +1583,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1595,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1608,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Destination) GetPath() []byte {
@@ -1572,7 +1641,7 @@ type OpenUploadResponse struct {
 
 func (x *OpenUploadResponse) Reset() {
 	*x = OpenUploadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1653,7 @@ func (x *OpenUploadResponse) String() string {
 func (*OpenUploadResponse) ProtoMessage() {}
 
 func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1666,7 @@ func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadResponse.ProtoReflect.Descriptor instead.
 func (*OpenUploadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenUploadResponse) GetHandle() uint64 {
@@ -1618,7 +1687,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1699,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1712,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteRequest) GetHandle() uint64 {
@@ -1678,7 +1747,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1759,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1772,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PutRequest) GetDestination() *Destination {
@@ -1738,7 +1807,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1819,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1832,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MkdirRequest) GetPath() []byte {
@@ -1799,7 +1868,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1880,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1893,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenameRequest) GetOldPath() []byte {
@@ -1867,7 +1936,7 @@ type LastRead struct {
 
 func (x *LastRead) Reset() {
 	*x = LastRead{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1948,7 @@ func (x *LastRead) String() string {
 func (*LastRead) ProtoMessage() {}
 
 func (x *LastRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1961,7 @@ func (x *LastRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRead.ProtoReflect.Descriptor instead.
 func (*LastRead) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LastRead) GetIdentity() []byte {
@@ -1927,7 +1996,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2008,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2021,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{28}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveRequest) GetPath() []byte {
@@ -1987,7 +2056,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2068,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2081,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{29}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveResponse) GetRemovedCount() int64 {
@@ -2047,7 +2116,7 @@ type BlockPageRequest struct {
 
 func (x *BlockPageRequest) Reset() {
 	*x = BlockPageRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[30]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2128,7 @@ func (x *BlockPageRequest) String() string {
 func (*BlockPageRequest) ProtoMessage() {}
 
 func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[30]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2141,7 @@ func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
 func (*BlockPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{30}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BlockPageRequest) GetTarget() *Target {
@@ -2099,7 +2168,7 @@ type BlockLocation struct {
 
 func (x *BlockLocation) Reset() {
 	*x = BlockLocation{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[31]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2180,7 @@ func (x *BlockLocation) String() string {
 func (*BlockLocation) ProtoMessage() {}
 
 func (x *BlockLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[31]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2193,7 @@ func (x *BlockLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLocation.ProtoReflect.Descriptor instead.
 func (*BlockLocation) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{31}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BlockLocation) GetHash() []byte {
@@ -2152,7 +2221,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[32]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2233,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[32]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2246,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{32}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LocateResponse) GetVersion() []byte {
@@ -2211,7 +2280,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[33]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2292,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[33]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2305,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{33}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WarmResponse) GetBlockCount() int64 {
@@ -2330,12 +2399,13 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\vPermissions\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xb0\x01\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd5\x01\n" +
 	"\rDirectoryBase\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x120\n" +
 	"\x04tree\x18\x02 \x01(\v2\x1c.pumalo.localapi.PermissionsR\x04tree\x122\n" +
 	"\x05local\x18\x03 \x01(\v2\x1c.pumalo.localapi.PermissionsR\x05local\x12\x1b\n" +
-	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\"R\n" +
+	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12#\n" +
+	"\rsubtree_index\x18\x1e \x01(\x04R\fsubtreeIndex\"R\n" +
 	"\x10FetchedAttribute\x12\x1d\n" +
 	"\n" +
 	"tree_value\x18\x01 \x01(\rR\ttreeValue\x12\x1f\n" +
@@ -2343,7 +2413,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"localValue\"2\n" +
 	"\fFetchingUser\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\x92\x06\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xc5\x06\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
@@ -2363,7 +2433,13 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0eexported_names\x18\x0e \x01(\fR\rexportedNames\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\x06R\tclusterId\x12@\n" +
-	"\vdirectories\x18\x10 \x03(\v2\x1e.pumalo.localapi.DirectoryBaseR\vdirectories\"H\n" +
+	"\vdirectories\x18\x10 \x03(\v2\x1e.pumalo.localapi.DirectoryBaseR\vdirectories\x121\n" +
+	"\x05links\x18\x1e \x03(\v2\x1b.pumalo.localapi.SourceLinkR\x05links\"I\n" +
+	"\n" +
+	"SourceLink\x12\x1d\n" +
+	"\n" +
+	"parent_key\x18\x01 \x01(\x06R\tparentKey\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\x06R\tdirectory\"H\n" +
 	"\rSourceRecords\x127\n" +
 	"\arecords\x18\x01 \x03(\v2\x1d.pumalo.localapi.SourceRecordR\arecords\"c\n" +
 	"\fSourceRecord\x12\x1d\n" +
@@ -2445,7 +2521,7 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
 	(*RequestHeader)(nil),      // 1: pumalo.localapi.RequestHeader
@@ -2463,24 +2539,25 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*FetchedAttribute)(nil),   // 13: pumalo.localapi.FetchedAttribute
 	(*FetchingUser)(nil),       // 14: pumalo.localapi.FetchingUser
 	(*FetchRecord)(nil),        // 15: pumalo.localapi.FetchRecord
-	(*SourceRecords)(nil),      // 16: pumalo.localapi.SourceRecords
-	(*SourceRecord)(nil),       // 17: pumalo.localapi.SourceRecord
-	(*ReadRequest)(nil),        // 18: pumalo.localapi.ReadRequest
-	(*ReadResponse)(nil),       // 19: pumalo.localapi.ReadResponse
-	(*CloseRequest)(nil),       // 20: pumalo.localapi.CloseRequest
-	(*Destination)(nil),        // 21: pumalo.localapi.Destination
-	(*OpenUploadResponse)(nil), // 22: pumalo.localapi.OpenUploadResponse
-	(*WriteRequest)(nil),       // 23: pumalo.localapi.WriteRequest
-	(*PutRequest)(nil),         // 24: pumalo.localapi.PutRequest
-	(*MkdirRequest)(nil),       // 25: pumalo.localapi.MkdirRequest
-	(*RenameRequest)(nil),      // 26: pumalo.localapi.RenameRequest
-	(*LastRead)(nil),           // 27: pumalo.localapi.LastRead
-	(*RemoveRequest)(nil),      // 28: pumalo.localapi.RemoveRequest
-	(*RemoveResponse)(nil),     // 29: pumalo.localapi.RemoveResponse
-	(*BlockPageRequest)(nil),   // 30: pumalo.localapi.BlockPageRequest
-	(*BlockLocation)(nil),      // 31: pumalo.localapi.BlockLocation
-	(*LocateResponse)(nil),     // 32: pumalo.localapi.LocateResponse
-	(*WarmResponse)(nil),       // 33: pumalo.localapi.WarmResponse
+	(*SourceLink)(nil),         // 16: pumalo.localapi.SourceLink
+	(*SourceRecords)(nil),      // 17: pumalo.localapi.SourceRecords
+	(*SourceRecord)(nil),       // 18: pumalo.localapi.SourceRecord
+	(*ReadRequest)(nil),        // 19: pumalo.localapi.ReadRequest
+	(*ReadResponse)(nil),       // 20: pumalo.localapi.ReadResponse
+	(*CloseRequest)(nil),       // 21: pumalo.localapi.CloseRequest
+	(*Destination)(nil),        // 22: pumalo.localapi.Destination
+	(*OpenUploadResponse)(nil), // 23: pumalo.localapi.OpenUploadResponse
+	(*WriteRequest)(nil),       // 24: pumalo.localapi.WriteRequest
+	(*PutRequest)(nil),         // 25: pumalo.localapi.PutRequest
+	(*MkdirRequest)(nil),       // 26: pumalo.localapi.MkdirRequest
+	(*RenameRequest)(nil),      // 27: pumalo.localapi.RenameRequest
+	(*LastRead)(nil),           // 28: pumalo.localapi.LastRead
+	(*RemoveRequest)(nil),      // 29: pumalo.localapi.RemoveRequest
+	(*RemoveResponse)(nil),     // 30: pumalo.localapi.RemoveResponse
+	(*BlockPageRequest)(nil),   // 31: pumalo.localapi.BlockPageRequest
+	(*BlockLocation)(nil),      // 32: pumalo.localapi.BlockLocation
+	(*LocateResponse)(nil),     // 33: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 34: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.RequestHeader.path_conditions:type_name -> pumalo.localapi.PathCondition
@@ -2499,17 +2576,18 @@ var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	13, // 13: pumalo.localapi.FetchRecord.fetched_groups:type_name -> pumalo.localapi.FetchedAttribute
 	14, // 14: pumalo.localapi.FetchRecord.users:type_name -> pumalo.localapi.FetchingUser
 	12, // 15: pumalo.localapi.FetchRecord.directories:type_name -> pumalo.localapi.DirectoryBase
-	17, // 16: pumalo.localapi.SourceRecords.records:type_name -> pumalo.localapi.SourceRecord
-	15, // 17: pumalo.localapi.SourceRecord.record:type_name -> pumalo.localapi.FetchRecord
-	21, // 18: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	27, // 19: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
-	4,  // 20: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	31, // 21: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 16: pumalo.localapi.FetchRecord.links:type_name -> pumalo.localapi.SourceLink
+	18, // 17: pumalo.localapi.SourceRecords.records:type_name -> pumalo.localapi.SourceRecord
+	15, // 18: pumalo.localapi.SourceRecord.record:type_name -> pumalo.localapi.FetchRecord
+	22, // 19: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
+	28, // 20: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
+	4,  // 21: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	32, // 22: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -2524,7 +2602,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -755,8 +755,9 @@ type OpenBatchRequest struct {
 	Entries       []*TransferEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	IsAtomic      bool                   `protobuf:"varint,3,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"` // a refused entry fails the batch, and the content of every file is needed
 	Overwrites    bool                   `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
-	BaseWhen      []byte                 `protobuf:"bytes,5,opt,name=base_when,json=baseWhen,proto3" json:"base_when,omitempty"` // the tree whose files may be replaced; empty: those that the fetch records name
-	Umask         *uint32                `protobuf:"varint,6,opt,name=umask,proto3,oneof" json:"umask,omitempty"`                // for the missing parents of path
+	BaseWhen      []byte                 `protobuf:"bytes,5,opt,name=base_when,json=baseWhen,proto3" json:"base_when,omitempty"`     // the tree whose files may be replaced; empty: those that the fetch records name
+	Umask         *uint32                `protobuf:"varint,6,opt,name=umask,proto3,oneof" json:"umask,omitempty"`                    // for the missing parents of path
+	IsDryRun      bool                   `protobuf:"varint,30,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"` // the commit reports what it would do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,14 +834,23 @@ func (x *OpenBatchRequest) GetUmask() uint32 {
 	return 0
 }
 
+func (x *OpenBatchRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
 type OpenBatchResponse struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Handle              uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	NeededIndexes       []uint32               `protobuf:"varint,2,rep,packed,name=needed_indexes,json=neededIndexes,proto3" json:"needed_indexes,omitempty"`                   // the entries whose content WriteBatch must send
-	Result              *BatchResult           `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`                                                              // the entries that are settled already
-	OutdatedDirectories []uint32               `protobuf:"varint,4,rep,packed,name=outdated_directories,json=outdatedDirectories,proto3" json:"outdated_directories,omitempty"` // the entries with a file whose attributes changed in the tree after its fetch
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Handle               uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	NeededIndexes        []uint32               `protobuf:"varint,2,rep,packed,name=needed_indexes,json=neededIndexes,proto3" json:"needed_indexes,omitempty"`                       // the entries whose content WriteBatch must send
+	Result               *BatchResult           `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`                                                                  // the entries that are settled already
+	OutdatedDirectories  []uint32               `protobuf:"varint,4,rep,packed,name=outdated_directories,json=outdatedDirectories,proto3" json:"outdated_directories,omitempty"`     // the entries with a file whose attributes changed in the tree after its fetch
+	UncoveredDirectories []uint32               `protobuf:"varint,30,rep,packed,name=uncovered_directories,json=uncoveredDirectories,proto3" json:"uncovered_directories,omitempty"` // the entries whose destination has other names than those of the batch
+	UncomparedIndexes    []uint32               `protobuf:"varint,31,rep,packed,name=uncompared_indexes,json=uncomparedIndexes,proto3" json:"uncompared_indexes,omitempty"`          // ascending; those of needed_indexes that a dry run completes without their data
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OpenBatchResponse) Reset() {
@@ -897,6 +907,20 @@ func (x *OpenBatchResponse) GetResult() *BatchResult {
 func (x *OpenBatchResponse) GetOutdatedDirectories() []uint32 {
 	if x != nil {
 		return x.OutdatedDirectories
+	}
+	return nil
+}
+
+func (x *OpenBatchResponse) GetUncoveredDirectories() []uint32 {
+	if x != nil {
+		return x.UncoveredDirectories
+	}
+	return nil
+}
+
+func (x *OpenBatchResponse) GetUncomparedIndexes() []uint32 {
+	if x != nil {
+		return x.UncomparedIndexes
 	}
 	return nil
 }
@@ -1093,6 +1117,7 @@ type BatchResult struct {
 	ReplacesLink     bool                   `protobuf:"varint,8,opt,name=replaces_link,json=replacesLink,proto3" json:"replaces_link,omitempty"`                                         // the commit gave a version to a file that only lost a name
 	ClusterId        uint64                 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	WrittenByteCount int64                  `protobuf:"varint,10,opt,name=written_byte_count,json=writtenByteCount,proto3" json:"written_byte_count,omitempty"` // the content that was sent for the files of written_count
+	WrittenIndexes   []uint32               `protobuf:"varint,30,rep,packed,name=written_indexes,json=writtenIndexes,proto3" json:"written_indexes,omitempty"`  // the entries of written_count
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1195,6 +1220,13 @@ func (x *BatchResult) GetWrittenByteCount() int64 {
 		return x.WrittenByteCount
 	}
 	return 0
+}
+
+func (x *BatchResult) GetWrittenIndexes() []uint32 {
+	if x != nil {
+		return x.WrittenIndexes
+	}
+	return nil
 }
 
 type Refusal struct {
@@ -1327,7 +1359,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x0facl_denied_mode\x18\x13 \x01(\rR\raclDeniedMode\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xfd\x01\n" +
 	"\x10OpenBatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.pumalo.localapi.TransferEntryR\aentries\x12\x1b\n" +
@@ -1336,13 +1368,17 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"overwrites\x18\x04 \x01(\bR\n" +
 	"overwrites\x12\x1b\n" +
 	"\tbase_when\x18\x05 \x01(\fR\bbaseWhen\x12\x19\n" +
-	"\x05umask\x18\x06 \x01(\rH\x00R\x05umask\x88\x01\x01B\b\n" +
-	"\x06_umask\"\xbb\x01\n" +
+	"\x05umask\x18\x06 \x01(\rH\x00R\x05umask\x88\x01\x01\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x1e \x01(\bR\bisDryRunB\b\n" +
+	"\x06_umask\"\x9f\x02\n" +
 	"\x11OpenBatchResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12%\n" +
 	"\x0eneeded_indexes\x18\x02 \x03(\rR\rneededIndexes\x124\n" +
 	"\x06result\x18\x03 \x01(\v2\x1c.pumalo.localapi.BatchResultR\x06result\x121\n" +
-	"\x14outdated_directories\x18\x04 \x03(\rR\x13outdatedDirectories\"_\n" +
+	"\x14outdated_directories\x18\x04 \x03(\rR\x13outdatedDirectories\x123\n" +
+	"\x15uncovered_directories\x18\x1e \x03(\rR\x14uncoveredDirectories\x12-\n" +
+	"\x12uncompared_indexes\x18\x1f \x03(\rR\x11uncomparedIndexes\"_\n" +
 	"\x11WriteBatchRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x122\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.pumalo.localapi.FileChunkR\x06chunks\"\x94\x01\n" +
@@ -1355,7 +1391,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x05 \x01(\bR\visAbandoned\"W\n" +
 	"\x12CommitBatchRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12)\n" +
-	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\x8b\x04\n" +
+	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\xb4\x04\n" +
 	"\vBatchResult\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rwritten_count\x18\x02 \x01(\x03R\fwrittenCount\x12#\n" +
@@ -1368,7 +1404,8 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\t \x01(\x06R\tclusterId\x12,\n" +
 	"\x12written_byte_count\x18\n" +
-	" \x01(\x03R\x10writtenByteCount\x1aT\n" +
+	" \x01(\x03R\x10writtenByteCount\x12'\n" +
+	"\x0fwritten_indexes\x18\x1e \x03(\rR\x0ewrittenIndexes\x1aT\n" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
