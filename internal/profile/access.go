@@ -38,6 +38,8 @@ type Access struct {
 	// IsWhole is set, in place of Ranges, for a file above minWholeFileSize that the task has read whole.
 	IsWhole bool
 	Ranges  []Range
+	// VaryingBytes is set in what a profile offers. The last task has read them in tiles that the profile did not have.
+	VaryingBytes int64
 }
 
 // addRange reports whether added was new, and within the limits.
@@ -52,6 +54,20 @@ func (a *Access) addRange(added Range) bool {
 func (a *Access) countBytes() (byteCount int64) {
 	for _, r := range a.Ranges {
 		byteCount += r.Length
+	}
+	return byteCount
+}
+
+// countNewTileBytes returns the bytes of those ranges that are not in known, and do not continue the start of the file.
+func countNewTileBytes(ranges, known []Range) (byteCount int64) {
+	var prefixLength int64
+	if merged := readahead.MergeRanges(ranges); len(merged) > 0 && merged[0].Offset == 0 {
+		prefixLength = merged[0].Length
+	}
+	for _, r := range ranges {
+		if r.Offset >= prefixLength && !slices.Contains(known, r) {
+			byteCount += r.Length
+		}
 	}
 	return byteCount
 }
@@ -85,6 +101,7 @@ func encodeAccesses(accesses []Access) []*profilepb.Access {
 			sharedLength++
 		}
 		message.SharedLength, message.Suffix, message.IsDirectory = uint32(sharedLength), []byte(access.Path[sharedLength:]), access.IsDirectory
+		message.VaryingPages = uint32(access.VaryingBytes / pageSize)
 		if message.IsWhole = access.IsWhole; !access.Identity.IsZero() {
 			message.Identity = access.Identity[:]
 		}
@@ -112,7 +129,7 @@ func decodeAccesses(messages []*profilepb.Access) ([]Access, error) {
 			return nil, errkind.Invalid.Errorf("the path of access %d of a profile is not absolute, or is too long", index)
 		}
 		copy(access.Identity[:], message.Identity)
-		access.IsWhole = message.IsWhole
+		access.IsWhole, access.VaryingBytes = message.IsWhole, min(int64(message.VaryingPages)*pageSize, maxBytesPerFile)
 		for pair := range slices.Chunk(message.Ranges[:min(len(message.Ranges), 2*maxRangesPerFile)], 2) {
 			if pair[0] < maxOffset/pageSize && pair[1] > 0 && pair[1] <= maxBytesPerFile/pageSize {
 				access.addRange(Range{Offset: int64(pair[0]) * pageSize, Length: int64(pair[1]) * pageSize})

@@ -13,10 +13,17 @@ import (
 
 var GetKey = getKey
 
+// IsEstablished reports whether a task has reported to the profile of directory.
+func (r *Recorder) IsEstablished(directory string) bool {
+	first, _, err := r.service.findProfile(directory)
+	return err == nil && first.isEstablished
+}
+
 func drawAccesses(t *rapid.T) []Access {
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Access {
 		access := Access{Path: "/" + rapid.StringMatching(`[ab/\xff]{0,4}`).Draw(t, "path"), IsDirectory: rapid.Bool().Draw(t, "isDirectory"), Identity: id.Identity{rapid.Byte().Draw(t, "identity")}}
 		access.IsWhole = rapid.Bool().Draw(t, "isWhole")
+		access.VaryingBytes = pageSize * rapid.Int64Range(0, 5).Draw(t, "varyingPageCount")
 		for _, page := range rapid.SliceOfN(rapid.Int64Range(0, 5), 0, 4).Draw(t, "pages") {
 			access.addRange(Range{Offset: page * pageSize, Length: pageSize})
 		}
@@ -80,4 +87,21 @@ func FuzzDecodeAccesses(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestProfileOffersTheBytesOfTilesThatVary(t *testing.T) {
+	var p storedProfile
+	header, secondHeader := Range{Offset: 0, Length: pageSize}, Range{Offset: pageSize, Length: pageSize}
+	newTile := func(page int64) Range { return Range{Offset: page * pageSize, Length: 2 * pageSize} }
+	for index, step := range []struct {
+		ranges            []Range
+		expectedPageCount int64
+	}{
+		{[]Range{header, secondHeader, newTile(10), newTile(20)}, 4},
+		{[]Range{header, newTile(10), newTile(30)}, 2},
+		{[]Range{header, newTile(10), newTile(30)}, 0},
+	} {
+		p.addReport([]Access{{Path: "/texture", Ranges: step.ranges}}, true)
+		require.Equal(t, step.expectedPageCount*pageSize, p.getPage(0).accesses[0].VaryingBytes, "report %d", index)
+	}
 }

@@ -195,7 +195,7 @@ func (p *prefetcher) listFiles(batch []Access, nodes, recorded []tree.Node, isEs
 		_, name := splitPath(access.Path)
 		files = append(files, readahead.ListedFile{
 			Name: name, Node: node, Ranges: mergeRanges(access.Ranges), IsWhole: access.IsWhole, IsLayoutUnknown: isResized,
-			IsConfirmed: isEstablished && previous.Identity == node.Identity,
+			VaryingBytes: access.VaryingBytes, IsConfirmed: isEstablished && previous.Identity == node.Identity,
 		})
 		p.service.prefetchedBytes.Add(float64(access.countBytes()))
 	}

@@ -292,3 +292,15 @@ func TestProfileSurvivesAnyOnePeer(t *testing.T) {
 		}
 	})
 }
+
+func TestProcessThatGoesOnToUseOccasionalNamesReportsItsLoad(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", shotFileCount)
+		f.load(1, paths, 0)
+		for index := range 4 {
+			time.Sleep(time.Second)
+			f.recorders[1].RecordLookup(1, 0, fmt.Sprint("/occasional", index), tree.Node{})
+		}
+		require.True(t, f.recorders[1].IsEstablished("/shot"))
+	})
+}

@@ -15,10 +15,12 @@ import (
 // directories that a process enters, and records under the deepest directory that has most of the recent files.
 
 const (
-	// traceIdleTimeout ends a trace that has had no new name for this long.
-	traceIdleTimeout = 1500 * time.Millisecond
-	sweepInterval    = 250 * time.Millisecond
-	maxTraceCount    = 256
+	// traceIdleTimeout ends a trace that has had no new name for this long. One with a session needs minActiveNameCount,
+	// so that a process which goes on to use an occasional file still reports its load.
+	traceIdleTimeout   = 1500 * time.Millisecond
+	minActiveNameCount = 8
+	sweepInterval      = 250 * time.Millisecond
+	maxTraceCount      = 256
 
 	// A directory is chosen once it has three quarters of the last anchorWindow files, and half of those were not predicted.
 	anchorWindow   = 48
@@ -70,6 +72,8 @@ type trace struct {
 	queryBudget  int
 	lastNewTime  time.Time
 	isEnded      bool
+	// activeAccessCount is the number of accesses when they last moved lastNewTime.
+	activeAccessCount int
 	// writtenDirectories have files that the task has opened for writing.
 	writtenDirectories map[string]bool
 	// largeFileCount files are larger than maxHeaderBytes.
@@ -141,7 +145,9 @@ func (r *Recorder) RecordLookup(taskID, groupID uint32, path string, node tree.N
 		directory = path
 	}
 	r.enterDirectoryLocked(t, directory)
-	t.accesses, t.byPath[path], t.lastNewTime = append(t.accesses, access), access, time.Now()
+	if t.accesses, t.byPath[path] = append(t.accesses, access), access; len(t.sessions) == 0 || len(t.accesses) >= t.activeAccessCount+minActiveNameCount {
+		t.lastNewTime, t.activeAccessCount = time.Now(), len(t.accesses)
+	}
 	if !node.Exists() {
 		return
 	}

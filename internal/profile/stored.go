@@ -88,6 +88,7 @@ func (p *storedProfile) addLive(accesses []Access, accessCount uint32) {
 		isNew, previousCount, becomesWhole := entry.score == 0, len(entry.Ranges), access.IsWhole && !entry.IsWhole
 		entry.IsWhole = entry.IsWhole || access.IsWhole
 		entry.Identity, entry.IsDirectory, entry.score, entry.useTime = access.Identity, access.IsDirectory, offeredScore, time.Now()
+		entry.VaryingBytes = max(entry.VaryingBytes, countNewTileBytes(access.Ranges, nil))
 		entry.addRanges(access.Ranges, offeredScore)
 		p.byteCount += rangeOverheadBytes * (len(entry.Ranges) - previousCount)
 		if !isNew && (becomesWhole || len(entry.Ranges) > previousCount) {
@@ -132,7 +133,10 @@ func (p *storedProfile) addReport(accesses []Access, isComplete bool) {
 			entry.score = min(entry.score+1, maxScore)
 		}
 		if len(access.Ranges) > 0 || access.IsWhole { // Otherwise the task has found the file in its kernel's cache.
-			entry.IsWhole = access.IsWhole
+			entry.IsWhole, entry.VaryingBytes = access.IsWhole, countNewTileBytes(access.Ranges, nil)
+			if p.isEstablished { // Otherwise the ranges may be this task's own.
+				entry.VaryingBytes = countNewTileBytes(access.Ranges, entry.Ranges)
+			}
 			entry.voteOnRanges(access.Ranges, initialScore)
 		}
 	}
@@ -205,7 +209,7 @@ func (p *storedProfile) getPage(afterSequence uint64) page {
 		if result.lastSequence = entry.sequence; entry.score < offeredScore {
 			continue
 		}
-		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory, IsWhole: entry.IsWhole}
+		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory, IsWhole: entry.IsWhole, VaryingBytes: entry.VaryingBytes}
 		for index, r := range entry.Ranges {
 			if entry.rangeScores[index] >= offeredScore && !entry.IsWhole {
 				offered.Ranges = append(offered.Ranges, r)

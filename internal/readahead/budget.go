@@ -48,6 +48,8 @@ type budget struct {
 	maxAheadBytes int64
 	// earlierBytes is the part of earnedBytes from before the current load.
 	earnedBytes, earlierBytes int64
+	// settledBytes of earlierBytes have paid for the predictions that earlier loads left unused.
+	settledBytes int64
 	// backedBytes is what other tasks suggest that this one reads in all.
 	backedBytes int64
 	// hitBytes weighs the predictions that were used, and refundedBytes is what they had been charged.
@@ -79,14 +81,26 @@ func (b *budget) getAllowance() int64 {
 func (b *budget) isBacked() bool { return b.backedBytes/denseDivisor > maxStartAllowance }
 
 // beginLoad gives a process that outlives its loads the start of a new one. Those allowances do not add up.
-func (b *budget) beginLoad() { b.earlierBytes, b.hitBytes = b.earnedBytes, 0 }
+func (b *budget) beginLoad() {
+	b.settleEarlierLoads()
+	b.hitBytes = 0
+}
+
+// settleEarlierLoads keeps their waste from filling the shares of the less confident predictions for good.
+func (b *budget) settleEarlierLoads() {
+	b.earlierBytes, b.settledBytes = b.earnedBytes, min(b.unusedBytes, b.earnedBytes)
+}
 
 func (b *budget) getAheadBytes() int64 { return b.unusedBytes - b.expiredBytes + b.localBytes }
 
 // getRoom returns the bytes that may be predicted now.
-func (b *budget) getRoom(level confidence) int64 {
+func (b *budget) getRoom(level confidence) int64 { return b.getRoomAfterRefund(level, 0) }
+
+// getRoomAfterRefund is getRoom once the task has used refundBytes of its predictions.
+func (b *budget) getRoomAfterRefund(level confidence, refundBytes int64) int64 {
 	getShare := func(byteCount int64) int64 { return byteCount / int64(confidenceStream) * int64(level) }
-	return max(min(getShare(b.getAllowance())-b.unusedBytes, getShare(b.maxAheadBytes)-b.getAheadBytes()), 0)
+	settledBytes := min(b.settledBytes, b.unusedBytes)
+	return max(min(getShare(b.getAllowance()-settledBytes)+settledBytes-b.unusedBytes, getShare(b.maxAheadBytes)-b.getAheadBytes())+refundBytes, 0)
 }
 
 func (b *budget) usesReserve() bool { return b.missCountWithoutRoom >= minReserveMissCount }

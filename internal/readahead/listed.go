@@ -25,6 +25,8 @@ type ListedFile struct {
 	// Ranges were read by earlier tasks, unless IsWhole. IsLayoutUnknown marks a file that has since been replaced.
 	Ranges                   []Range
 	IsWhole, IsLayoutUnknown bool
+	// VaryingBytes were read by the last task in tiles that no earlier one is known to have read.
+	VaryingBytes int64
 	// IsConfirmed is set if a task that has ended found this file, so that the profile also has what follows it.
 	IsConfirmed bool
 }
@@ -45,6 +47,8 @@ type listState struct {
 	// expectedBytes is what the profile's tasks have read.
 	expectedBytes int64
 	isInCrowd     bool
+
+	tileState
 }
 
 type pendingTiles struct {
@@ -55,6 +59,8 @@ type pendingTiles struct {
 type pendingFile struct {
 	*file
 	isWhole bool
+	// precedingTiledCount is the listedTiledCount at its listing.
+	precedingTiledCount int
 }
 
 // GetRoom returns the bytes of roots and ranges that a profile may load for a task now.
@@ -65,7 +71,10 @@ func (p *Predictor) GetRoom(key TaskKey) (room int64) {
 
 // RecordProfile records that a task begins to follow a profile whose earlier tasks have read about expectedBytes.
 func (p *Predictor) RecordProfile(key TaskKey, expectedBytes int64) {
-	p.updateTask(key, func(t *task) { t.earlierBytes, t.expectedBytes = t.earnedBytes, max(t.expectedBytes, expectedBytes) })
+	p.updateTask(key, func(t *task) {
+		t.settleEarlierLoads()
+		t.expectedBytes = max(t.expectedBytes, expectedBytes)
+	})
 }
 
 // RecordCrowd records that many tasks load the same directory at once. They get blocks from each other, which takes longer
@@ -127,9 +136,11 @@ func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {
 	switch {
 	case len(t.pendingFiles)+len(t.partialFiles) >= maxNodeCount:
 	case listed.IsWhole || listed.IsLayoutUnknown:
-		t.pendingFiles = append(t.pendingFiles, pendingFile{f, listed.IsWhole})
+		t.pendingFiles = append(t.pendingFiles, pendingFile{f, listed.IsWhole, t.listedTiledCount})
 	case f.unread.countCovered(Range{0, f.getSize()}) < f.getSize():
-		t.partialFiles = append(t.partialFiles, f)
+		if t.partialFiles = append(t.partialFiles, f); listed.VaryingBytes > 0 {
+			t.recordVaryingTiles(f, min(listed.VaryingBytes, f.getSize()))
+		}
 	}
 	return proposals
 }
@@ -161,21 +172,30 @@ func (t *task) recordUnlistedRead() {
 	}
 }
 
-// planListedFiles proposes the data of pendingFiles, and that of partialFiles once their ranges have proved to vary.
-func (p *plan) planListedFiles() {
+// planPartialFiles proposes listed tiles, and examines the partialFiles whose ranges have proved to vary.
+func (p *plan) planPartialFiles() {
 	p.proposals = p.proposeTiles(p.proposals)
 	p.isIncomplete = len(p.pendingTiles) > 0
-	if p.unlistedReadCount >= minUnlistedReadCount {
-		p.partialFiles = slices.DeleteFunc(p.partialFiles, func(f *file) bool { return f.readBytes > 0 || f.isProposedWhole })
-		for _, f := range p.partialFiles[:min(len(p.partialFiles), maxVisitCount)] {
-			if p.visitCount++; !p.proposeData(f, confidenceMedium) {
-				break
-			}
+	isVarying := p.unlistedReadCount >= minUnlistedReadCount
+	if !isVarying && p.listedTiledCount == 0 {
+		return
+	}
+	p.partialFiles = slices.DeleteFunc(p.partialFiles, func(f *file) bool { return f.readBytes > 0 })
+	for _, f := range p.partialFiles[:min(len(p.partialFiles), maxVisitCount)] {
+		if p.visitCount++; isVarying && !p.isOutOfRoom {
+			p.proposeData(f, confidenceMedium)
+		} else if isVarying || f.listedTileBytes > 0 {
+			p.addTiledFile(f)
 		}
 	}
+}
+
+// planPendingFiles proposes the data of the pendingFiles that at most maxTiledCount unopened tiled files precede.
+func (p *plan) planPendingFiles(maxTiledCount int) {
 	for ; len(p.pendingFiles) > 0; p.pendingFiles = p.pendingFiles[1:] {
 		next := p.pendingFiles[0]
-		if next.isWhole && !p.proposeStart(next.file, next.getSize(), confidenceHigh) || !next.isWhole && !p.proposeData(next.file, confidenceHigh) {
+		if next.precedingTiledCount-p.openedTiledCount > maxTiledCount ||
+			next.isWhole && !p.proposeStart(next.file, next.getSize(), confidenceHigh) || !next.isWhole && !p.proposeData(next.file, confidenceHigh) {
 			return
 		}
 	}

@@ -65,7 +65,7 @@ func (f *fixture) makeRandomCalls(random *rand.Rand, caller Caller, files []*fak
 		case choice < 99:
 			listed := files[random.IntN(len(files))]
 			ranges := []Range{{random.Int64N(2 * listed.getSize()), pageLength}}
-			f.predictor.ListFiles(caller.TaskKey, []ListedFile{{listed.path, listed.Node, ranges, choice < 93, choice > 96, choice%2 == 0}})
+			f.predictor.ListFiles(caller.TaskKey, []ListedFile{{listed.path, listed.Node, ranges, choice < 93, choice > 96, int64(choice%3) * 16 * pageLength, choice%2 == 0}})
 		default:
 			time.Sleep(time.Duration(random.Int64N(int64(2 * maxIdleTickCount * tickInterval))))
 		}

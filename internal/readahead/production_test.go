@@ -116,6 +116,32 @@ func TestDependentReadsOfASparseTask(t *testing.T) {
 	}
 }
 
+// The profile also lists the caches of its last task, which this one does not read.
+func TestSmallTexturesWithVaryingTilesLoadDuringTheLayers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		shot := f.addProductionShot("/shot", shotLayouts["by kind"])
+		f.listFiles(shot.layers)
+		f.predictor.RecordProfile(f.caller.TaskKey, 180*miB)
+		var listed []ListedFile
+		for _, n := range shot.textures {
+			n.isLeased, listed = true, append(listed, ListedFile{Name: path.Base(n.path), Node: n.Node, Ranges: []Range{{0, 16 * kiB}}, VaryingBytes: 160 * kiB, IsConfirmed: true})
+		}
+		f.predictor.ListFiles(f.caller.TaskKey, listed)
+		f.listFiles(shot.caches[15:])
+		f.readFilesOnThreads(shot.layers, 4)
+		assert.Greater(t, f.unreadBytes, int64(40*miB), "bytes that are proposed when the layers end")
+		for _, n := range slices.Concat(shot.textures, shot.caches) {
+			assert.False(t, n.getSize() > 2*miB && n.isProposed[len(n.isProposed)-1], "%s has %d bytes, and is proposed whole", n.path, n.getSize())
+		}
+		f.missedReadCount = 0
+		f.readTiles(shot.textures, 4)
+		t.Logf("%d of %d reads were missed", f.missedReadCount, 9*len(shot.textures))
+		assert.Less(t, f.missedReadCount, 1100)
+		f.readFilesOnThreads(shot.caches[:5], 4)
+		f.requireShares(maxWastedShare, 0.25)
+	})
+}
+
 // listFilesWithOtherTiles stands for the profile of one task that has read the start and random tiles of each file.
 func (f *fixture) listFilesWithOtherTiles(files []*fakeNode) {
 	var listed []ListedFile

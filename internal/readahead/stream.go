@@ -118,7 +118,7 @@ func (t *task) recordRead(threadID uint32, f *file, requested Range) (proposals 
 
 	var expectedEnd int64
 	if isFirstRead || f.head == s && len(f.streams) == 1 {
-		if isFirstRead && (f.isProposedWhole || t.mayFetchForTiles(f) && getWastedTileBytes(f) <= t.maxWastedTileBytes && t.getRoom(t.getTileLevel()) >= f.getSize()) &&
+		if isFirstRead && (f.isProposedWhole || t.mayFetchForTiles(f) && t.hasRoomForTiles(f)) &&
 			f.class.getPattern().prefixLength != wholeLength && f.getSize() <= nearWindow {
 			f.isProposedWhole, s.nearEnd = true, f.getSize()
 			return t.proposeRange(nil, f, Range{0, f.getSize()}, 0, requested)

@@ -104,7 +104,9 @@ type file struct {
 	// proposedLength is the part of its start that the planner has proposed.
 	proposedLength                  int64
 	isProposedWhole, hasListedTiles bool
-	// lastPlan is the planCount of the last pass that has it among its tiledFiles.
+	// listedTileBytes is what the tasks of a profile read of it, if their tiles differ.
+	listedTileBytes int64
+	// lastPlan is the planCount of the last pass that has examined it in addTiledFile.
 	lastPlan int
 }
 
@@ -358,7 +360,7 @@ func (t *task) useFile(f *file) {
 	if len(t.suffixUses) >= maxSuffixCount {
 		clear(t.suffixUses)
 	}
-	if !t.isRecentSuffix(f.suffix) {
+	if !t.isRecentSuffix(f.suffix) || t.usedFileCount+1 == t.settledFileCount {
 		t.requestPlan()
 	}
 	f.isUsed, t.usedFileCount, t.tickUseCount = true, t.usedFileCount+1, t.tickUseCount+1
@@ -398,7 +400,9 @@ func (t *task) openFile(node tree.Node, locate Locator) *file {
 }
 
 func (t *task) recordFirstRead(f *file) {
-	t.useFile(f)
+	if t.useFile(f); f.listedTileBytes > 0 {
+		t.openedTiledCount, t.settledFileCount = t.openedTiledCount+1, 0
+	}
 	f.class.unopenedBytes, f.class.openedBytes = f.class.unopenedBytes-f.proposedLength, f.class.openedBytes+f.proposedLength
 	if f.proposedLength = 0; !f.isWritten {
 		t.readFileCount++

@@ -5,14 +5,34 @@ import (
 )
 
 // Each tile costs a round trip, and the next depends on it. A file that is not much larger than the tiles which a task reads
-// of it is fetched whole instead. The smallest files save the most round trips for the bytes that they waste, so they get the room.
+// of it is fetched whole instead. The smallest files save the most round trips for the bytes that they waste, so they get the
+// room, before any distant file that a profile lists as whole. journal/tiles.md has the measurements.
 const (
 	// maxTileAmplification is how much larger than its tiles such a file may be, and maxBackedTileAmplification is that for
 	// a task that is expected to read much more.
-	maxTileAmplification, maxBackedTileAmplification = 4, 8
+	maxTileAmplification, maxBackedTileAmplification = 4, 10
+	// A profile has listed all of its tiled files once the task has used settledUseCount other files since the last.
+	settledUseCount = 64
+	// A listed whole file is distant while more than maxPrecedingTiledCount unopened tiled files precede it.
+	maxPrecedingTiledCount = 32
 )
 
-// getTileLevel returns the share of the allowance for whole files of tiles.
+// tileState counts the files whose tiles vary between the tasks of a profile.
+type tileState struct {
+	listedTiledCount, openedTiledCount int
+	// settledFileCount is the usedFileCount from which no further ones are awaited. It is zero once the task has reached one.
+	settledFileCount int
+}
+
+// recordVaryingTiles records that earlier tasks have read about byteCount bytes of f, in tiles that differ.
+func (t *task) recordVaryingTiles(f *file, byteCount int64) {
+	if f.listedTileBytes == 0 {
+		t.listedTiledCount, t.settledFileCount = t.listedTiledCount+1, t.usedFileCount+settledUseCount
+	}
+	f.listedTileBytes = byteCount
+}
+
+// getTileLevel returns the share of the allowance that whole files of tiles may waste.
 func (t *task) getTileLevel() confidence {
 	if t.isBacked() {
 		return confidenceMedium
@@ -20,38 +40,78 @@ func (t *task) getTileLevel() confidence {
 	return confidenceLow
 }
 
+// predictTileBytes returns the bytes that the task will read of f if it reads tiles of it, and else zero. Its own reads
+// of other files override a profile.
+func predictTileBytes(f *file) int64 {
+	switch known := f.class.getPattern(); {
+	case !known.isKnown:
+		return f.listedTileBytes
+	case known.readBytes > known.prefixLength:
+		return known.readBytes
+	}
+	return 0
+}
+
 // mayFetchForTiles reports whether the task will read tiles of f, which is small enough to be fetched whole.
 func (t *task) mayFetchForTiles(f *file) bool {
-	known, amplification := f.class.getPattern(), int64(maxTileAmplification)
+	amplification := int64(maxTileAmplification)
 	if t.isBacked() {
 		amplification = maxBackedTileAmplification
 	}
-	return known.isKnown && known.readBytes > known.prefixLength && f.getSize() <= amplification*known.readBytes
+	return f.getSize() <= amplification*predictTileBytes(f)
 }
 
-func getWastedTileBytes(f *file) int64 { return max(f.getSize()-f.class.getPattern().readBytes, 0) }
+// getWastedTileBytes returns what fetching all of f is expected to waste.
+func getWastedTileBytes(f *file) int64 { return max(f.getSize()-predictTileBytes(f), 0) }
 
-// planTiledFiles proposes, in their order, the smallest of tiledFiles whose waste fits into the room.
-func (p *plan) planTiledFiles() {
-	level := p.getTileLevel()
+// hasRoomForTiles reports whether f can be proposed whole now. If the last pass had room for its waste, the part that will
+// be read may exceed that share.
+func (t *task) hasRoomForTiles(f *file) bool {
+	level, wastedBytes := t.getTileLevel(), getWastedTileBytes(f)
+	if wastedBytes < t.maxWastedTileBytes {
+		level++
+	}
+	return wastedBytes <= t.maxWastedTileBytes && t.getRoom(level) >= f.getSize()-f.dataCharge.byteCount
+}
+
+// addTiledFile adds an unopened file to tiledFiles, if it may be fetched whole.
+func (p *plan) addTiledFile(f *file) {
+	if f.lastPlan == p.planCount || !p.mayFetchForTiles(f) {
+		return
+	}
+	if f.lastPlan = p.planCount; f.isProposedWhole {
+		p.tileRefundBytes += min(f.dataCharge.byteCount, predictTileBytes(f))
+	} else {
+		p.tileRefundBytes += min(f.dataCharge.byteCount, f.proposedLength)
+		p.tiledFiles = append(p.tiledFiles, f)
+	}
+}
+
+// planTiledFiles proposes, in their order, the smallest of tiledFiles whose waste fits into the room. It reports whether
+// any is left.
+func (p *plan) planTiledFiles() (isIncomplete bool) {
+	if p.usedFileCount < p.settledFileCount {
+		return len(p.tiledFiles) > 0
+	}
 	wastedByteCounts := make([]int64, len(p.tiledFiles))
 	for index, f := range p.tiledFiles {
 		wastedByteCounts[index] = getWastedTileBytes(f)
 	}
 	slices.Sort(wastedByteCounts)
-	room := p.getRoom(level)
+	room := p.getRoomAfterRefund(p.getTileLevel(), p.tileRefundBytes)
 	p.maxWastedTileBytes = wholeLength
 	for _, wastedBytes := range wastedByteCounts {
 		if room -= wastedBytes; room < 0 {
-			p.maxWastedTileBytes, p.isIncomplete = wastedBytes, true
+			p.maxWastedTileBytes, isIncomplete = wastedBytes, true
 			break
 		}
 	}
 	for _, f := range p.tiledFiles {
-		if getWastedTileBytes(f) <= p.maxWastedTileBytes && p.getRoom(level) >= f.getSize() {
-			p.proposeStart(f, f.getSize(), level)
-		} else {
-			p.isIncomplete = true
+		if p.hasRoomForTiles(f) {
+			p.proposeStart(f, f.getSize(), p.getTileLevel()+1)
+		} else if getWastedTileBytes(f) < p.maxWastedTileBytes {
+			return true
 		}
 	}
+	return isIncomplete
 }

@@ -52,7 +52,7 @@ type walkState struct {
 	refreshTime      time.Time
 	// missPosition, if not nil, is a directory in which the task has waited, and which no pass has completed since.
 	missPosition *directory
-	// maxWastedTileBytes is the most that the last pass had room to waste on one file of tiles.
+	// maxWastedTileBytes is the waste of the smallest file of tiles for which the last pass had no room.
 	maxWastedTileBytes int64
 	// recentHosts have recently changed directories whose files the task uses.
 	recentHosts map[string]bool
@@ -122,6 +122,8 @@ type plan struct {
 	listings   []*directory
 	tiledFiles []*file
 	proposals  []proposal
+	// tileRefundBytes have been proposed of unopened tiled files, and will probably be read.
+	tileRefundBytes int64
 
 	// isOutOfRoom ends the pass. isIncomplete is set if it has left out anything for lack of room.
 	isOutOfRoom, isIncomplete bool
@@ -151,14 +153,19 @@ func (t *task) runPlanner() time.Duration {
 	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass(), maxVisitCount: maxVisitCount}
 	t.hasNewMiss, t.planCount = false, t.planCount+1
 	t.updateBacking()
-	p.planListedFiles()
+	p.planPartialFiles()
+	p.planPendingFiles(maxPrecedingTiledCount)
 	if t.hasOutdatedFiles && time.Since(t.refreshTime) >= refreshInterval {
 		p.isRefresh, t.hasOutdatedFiles, t.refreshTime = true, false, time.Now()
 	}
 	if t.position != nil && (p.isRefresh || t.mayWalk()) {
 		p.planWalk()
 	}
-	p.planTiledFiles()
+	if p.planTiledFiles() {
+		p.isIncomplete = true
+	} else {
+		p.planPendingFiles(p.listedTiledCount)
+	}
 	if !p.isIncomplete {
 		t.resumeBytes = 0
 	} else if !p.awaitsRoom {
@@ -357,9 +364,7 @@ func (p *plan) proposeData(f *file, level confidence) bool {
 	if f.class == nil {
 		f.class = p.findClass(f)
 	}
-	if !f.isProposedWhole && f.lastPlan != p.planCount && p.mayFetchForTiles(f) {
-		f.lastPlan, p.tiledFiles = p.planCount, append(p.tiledFiles, f)
-	}
+	p.addTiledFile(f)
 	length := p.predictLength(f)
 	if length > minSequentialBytes && p.isScattered {
 		length = min(length, f.proposedLength+roundDownToBlock(minClassWindow+2*f.class.openedBytes-f.class.unopenedBytes))

@@ -29,8 +29,9 @@ type Access struct {
 	Suffix        []byte   `protobuf:"bytes,2,opt,name=suffix,proto3" json:"suffix,omitempty"`
 	Identity      []byte   `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"` // empty if the name was unused
 	IsDirectory   bool     `protobuf:"varint,4,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
-	Ranges        []uint64 `protobuf:"varint,5,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`           // pairs of offset and length, in pages of 4 KiB
-	IsWhole       bool     `protobuf:"varint,6,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"` // a large file was read whole, and has no ranges
+	Ranges        []uint64 `protobuf:"varint,5,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`                           // pairs of offset and length, in pages of 4 KiB
+	IsWhole       bool     `protobuf:"varint,6,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`                 // a large file was read whole, and has no ranges
+	VaryingPages  uint32   `protobuf:"varint,10,opt,name=varying_pages,json=varyingPages,proto3" json:"varying_pages,omitempty"` // in an answer: what the last task has read in tiles that the profile did not have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *Access) GetIsWhole() bool {
 		return x.IsWhole
 	}
 	return false
+}
+
+func (x *Access) GetVaryingPages() uint32 {
+	if x != nil {
+		return x.VaryingPages
+	}
+	return 0
 }
 
 // Route leads a request to the overlay root of key, one hop at a time.
@@ -431,14 +439,16 @@ var File_internal_profile_profilepb_profile_proto protoreflect.FileDescriptor
 
 const file_internal_profile_profilepb_profile_proto_rawDesc = "" +
 	"\n" +
-	"(internal/profile/profilepb/profile.proto\x12\x0epumalo.profile\"\xb7\x01\n" +
+	"(internal/profile/profilepb/profile.proto\x12\x0epumalo.profile\"\xdc\x01\n" +
 	"\x06Access\x12#\n" +
 	"\rshared_length\x18\x01 \x01(\rR\fsharedLength\x12\x16\n" +
 	"\x06suffix\x18\x02 \x01(\fR\x06suffix\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\fR\bidentity\x12!\n" +
 	"\fis_directory\x18\x04 \x01(\bR\visDirectory\x12\x16\n" +
 	"\x06ranges\x18\x05 \x03(\x04R\x06ranges\x12\x19\n" +
-	"\bis_whole\x18\x06 \x01(\bR\aisWhole\"6\n" +
+	"\bis_whole\x18\x06 \x01(\bR\aisWhole\x12#\n" +
+	"\rvarying_pages\x18\n" +
+	" \x01(\rR\fvaryingPages\"6\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\thop_count\x18\x02 \x01(\rR\bhopCount\"\xbe\x01\n" +

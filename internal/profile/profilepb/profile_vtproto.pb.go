@@ -48,6 +48,11 @@ func (m *Access) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VaryingPages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VaryingPages))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsWhole {
 		i--
 		if m.IsWhole {
@@ -438,6 +443,9 @@ func (m *Access) SizeVT() (n int) {
 	if m.IsWhole {
 		n += 2
 	}
+	if m.VaryingPages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VaryingPages))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -795,6 +803,25 @@ func (m *Access) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWhole = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VaryingPages", wireType)
+			}
+			m.VaryingPages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VaryingPages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1766,6 +1793,25 @@ func (m *Access) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWhole = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VaryingPages", wireType)
+			}
+			m.VaryingPages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VaryingPages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
