@@ -235,4 +235,38 @@ The just-published small shot is a regression that [we have not traced](readahea
 
 Only 495 machines made tasks of 62e90e5 fail. The question: does the peak hold there now, with all 30,000 saves a second, and what limits it that 245 machines did not show?
 
-The question for 32 machines afterwards: where does a tile's time go on real links, and what do more scheduler threads or a paced sender change?
+The machines and the benchmark are as above. Each figure is one run, of median/p90/p99/slowest seconds, in the order crowd, peak, frames on a new cluster. 62e90e5's figures are those of the first section, from
+other hosts and another load generator. There was no wrong answer.
+
+| | Limit | 62e90e5 | 088713a |
+|---|---|---|---|
+| First crowd: layers | 0.2 | 6.8/7.6/14.5/20.8 | 2.4/3.5/5.1/6.6 |
+| Its textures | 8.8 | 25.3/25.5/40.9/51.0 | 14.4/16.3/23.4/27.5 |
+| **Its whole load** | **17.2** | **47.0/47.8/60.8/66.7** | **25.1/25.5/33.1/39.0** |
+| Plain TCP | 17.2 | 18.0/18.6/21.5/22.1 | 17.6/19.3/28.4/31.4 |
+| Peak, cold tasks: layers | 0.2 | | 3.5/22.6/30.8/52.5 |
+| Their textures | 1.7 | | 10.6/31.1/46.4/over 60 |
+| **Their whole load** | **3.8** | A third failed or did not finish | **12.8/34.0/50.4/over 60**; 2 of 990 tasks timed out |
+| Frames in the peak | 0.05 | 28.9/40.9/53.1/57.9 | 5.4/10.3/15.0/18.5 |
+| Saves in the peak | 0.005 | 19.7/24.4/31.0/52.9 | 13.5/17.9/23.5/36.7 |
+| Frames alone, a second; their median/p99 | | 42; 11.7/16.5 | 330; 1.4/2.3 |
+
+| The first 90% of the machines, % | Crowd | Peak | Frames |
+|---|---|---|---|
+| Of the cores: the peer; the task; the kernel and tunnel | 26; 8; 29 | 20; 4; 21 | 7; 0; 11 |
+| Stolen; idle while a read waits; idle | 10; 21; 6 | 13; 7; 35 | 10; 1; 72 |
+| Of the link: receiving; sending | 70; 76 | 16; 17 | 3; 3 |
+| Of the disk | 2 | 8 | 1 |
+| Of the task's threads: in `read`; in path calls | 86; 11 | 55; 40 | |
+
+The last 1% lost 20-59% of their CPU time to their hosts.
+
+**The peak that held on 245 machines collapses on 495, and the machines wait for the ring.** A commit call took 235 ms and a read 51 ms, against 23 and 8 ms in the frames' run. While tasks ran, 8,600-18,000
+saves a second completed, and 45,000 once they had ended. Two causes multiplied:
+
+- The leader [paces its clients](leader-request-rate.md) to 14,000 requests a second, which is 28 for each peer. Reads and commits share those.
+- Nearly half of the peers missed 600-2,400 lookups, in sequence, because earlier waste had used up the budget for predictions.
+
+The first crowd's median reader received 1.02 times the shot and sent 1.20, and the busiest sent 1.51. A GiB took 13.7 CPU seconds and 4,350 fetches.
+
+The questions for 32 and 64 machines afterwards: where does a tile's time go on real links, and what do more scheduler threads, a paced sender, huge pages and a directory's owner change?
