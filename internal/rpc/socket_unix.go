@@ -9,9 +9,6 @@ import (
 	"unsafe"
 )
 
-// maxRawTransferSize bounds the time for which a system call keeps its processor without the scheduler's knowledge.
-const maxRawTransferSize = 64 << 10
-
 // transfer runs one kind of system call on a non-blocking socket, for one goroutine at a time.
 type transfer struct {
 	data  []byte
@@ -25,15 +22,10 @@ type transfer struct {
 func newTransfer(callNumber uintptr) *transfer {
 	t := &transfer{}
 	t.attempt = func(descriptor uintptr) bool {
-		// syscall.Syscall wakes the runtime's monitor thread in a process that was idle, which costs more than a
-		// small transfer itself (journal/rpc-transport.md).
-		var size uintptr
-		if len(t.data) <= maxRawTransferSize {
-			size, _, t.errno = syscall.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
-		} else {
-			size, _, t.errno = syscall.Syscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
-		}
-		t.size = int(size)
+		// syscall.Syscall wakes the runtime's monitor thread in a process that was idle, which costs more than the
+		// transfer itself (journal/cpu-per-byte.md). No call moves more than maxWriteSize bytes.
+		size, _, errno := syscall.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		t.size, t.errno = int(size), errno
 		return callNumber == syscall.SYS_WRITE || t.errno != syscall.EAGAIN
 	}
 	return t

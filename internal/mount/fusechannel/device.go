@@ -7,14 +7,37 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
 // briefWaitTimeout is how long a reader keeps its Go processor and its core while it waits for a request.
 const briefWaitTimeout = 5 * time.Millisecond
 
-func writeDevice(device int, parts []unix.Iovec) error {
-	_, _, errno := syscall.Syscall(unix.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+// Calls that cannot block bypass Go's scheduler. A reply wakes its caller, which on a busy machine takes the reader's core. Go
+// would take that for a blocked call, and wake two more threads (journal/cpu-per-request.md).
+
+func readDevice(device int, buffer []byte) (int, error) {
+	length, _, errno := syscall.RawSyscall(unix.SYS_READ, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	return int(length), toError(errno)
+}
+
+// isBriefReply reports whether the kernel only copies a little and wakes a caller when it gets the reply to the request with header.
+func isBriefReply(header *fuse.InHeader) bool {
+	switch header.Opcode {
+	case opcodeLookup, opcodeGetAttr, opcodeOpen, opcodeFlush, opcodeRead:
+		return getTransferSize(header) <= maxInlineReadBytes
+	}
+	return false
+}
+
+func writeDevice(device int, parts []unix.Iovec, isBrief bool) error {
+	var errno syscall.Errno
+	if isBrief {
+		_, _, errno = syscall.RawSyscall(unix.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+	} else {
+		_, _, errno = syscall.Syscall(unix.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+	}
 	return toError(errno)
 }
 

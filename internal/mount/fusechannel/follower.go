@@ -197,16 +197,16 @@ func (r *reader) checkCallerCore(threadID uint32) {
 	}
 }
 
-// writeReply sends the reply to the request with requestID, from the goroutine that has received it.
-func (c *Channel) writeReply(requestID uint64, parts []unix.Iovec) error {
+// writeReply sends the reply to the request with header, from the goroutine that has received it.
+func (c *Channel) writeReply(header *fuse.InHeader, parts []unix.Iovec) error {
 	f := &c.follower
 	// If another reader is available, this one has blocked and is about to end.
-	if f.pinnedRequestID.Load() != requestID || !f.needsIdlePolicy.Load() || c.availableCount.Load() != 0 {
-		return writeDevice(c.device, parts)
+	if f.pinnedRequestID.Load() != header.Unique || !f.needsIdlePolicy.Load() || c.availableCount.Load() != 0 {
+		return writeDevice(c.device, parts, isBriefReply(header))
 	}
 	startTime := time.Now()
 	if !f.idleThreadID.CompareAndSwap(0, int32(unix.Gettid())) {
-		return writeDevice(c.device, parts)
+		return writeDevice(c.device, parts, isBriefReply(header))
 	}
 	c.watchdog.postpone(startTime)
 	err := writeDeviceWithIdlePolicy(c.device, parts)

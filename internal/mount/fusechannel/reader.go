@@ -36,6 +36,8 @@ const (
 const (
 	opcodeLookup      = 1
 	opcodeForget      = 2
+	opcodeGetAttr     = 3
+	opcodeOpen        = 14
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
@@ -193,14 +195,14 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 		if header.Opcode == opcodeInit {
 			r.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
 		}
-		r.logReplyError(header.Opcode, r.writeReply(header.Unique, appendVector(make([]unix.Iovec, 0, 1), reply[:length])))
+		r.logReplyError(header.Opcode, r.writeReply(header, appendVector(make([]unix.Iovec, 0, 1), reply[:length])))
 	}
 }
 
 // receiveRequest returns the length of the next request, or zero if the reader must end.
 func (r *reader) receiveRequest(buffer []byte) int {
 	for {
-		length, err := unix.Read(r.device, buffer)
+		length, err := readDevice(r.device, buffer)
 		if errors.Is(err, unix.EAGAIN) {
 			r.backlogCount = 0
 			switch {

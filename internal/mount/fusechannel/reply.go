@@ -22,9 +22,6 @@ func (c *Channel) writeMessage(header fuse.OutHeader, parts ...[]byte) error {
 	for _, part := range parts {
 		header.Length += uint32(len(part))
 	}
-	if header.Unique != 0 && header.Unique == c.follower.pinnedRequestID.Load() {
-		return c.writeReply(header.Unique, appendVector(nil, parts...))
-	}
 	_, err := unix.Writev(c.device, parts)
 	return err
 }
@@ -65,7 +62,9 @@ func (r adapter) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []by
 	if !status.Ok() {
 		return nil, status
 	}
-	r.channel.logReplyError(input.Opcode, r.channel.writeMessage(fuse.OutHeader{Unique: input.Unique}, parts...))
+	reply := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})) + uint32(result.Size()), Unique: input.Unique}
+	message := appendVector(appendVector(make([]unix.Iovec, 0, 1+len(parts)), getBytes(&reply)), parts...)
+	r.channel.logReplyError(input.Opcode, r.channel.writeReply(&input.InHeader, message))
 	return nil, statusReplied
 }
 

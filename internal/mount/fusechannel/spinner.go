@@ -45,7 +45,7 @@ func (s *spinner) read(device int, buffer []byte) (int, error) {
 // readRepeatedly reads a non-blocking device until it has data or timeout has passed.
 func readRepeatedly(device int, buffer []byte, timeout time.Duration) (int, error) {
 	for start := time.Now(); time.Since(start) < timeout; {
-		if length, err := unix.Read(device, buffer); !errors.Is(err, unix.EAGAIN) {
+		if length, err := readDevice(device, buffer); !errors.Is(err, unix.EAGAIN) {
 			return length, err
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The caller is often queued on this core although others are idle.
