@@ -119,14 +119,18 @@ func (c *Cache) Contains(request blockslice.Request) bool {
 // Put adds a block or a slice that the caller has verified, and returns it merged with the cached slice of its block.
 // It never waits for the disk: while the disk tier's queue is full, content goes only to the memory tier.
 func (c *Cache) Put(hash id.Hash, content blockslice.Slice) blockslice.Slice {
-	if len(content.Data) <= smallBlockLimit || !content.IsWhole() {
-		content = content.Clone() // it must not keep alive the network frame that it is a part of
+	// Neither a slice nor a small block may keep alive the network frame that it is a part of.
+	var encoded []byte
+	if !content.IsWhole() {
+		content, encoded = encodeSlice(content)
+	} else if len(content.Data) <= smallBlockLimit {
+		content = content.Clone()
 	}
 	merged := c.memory.put(hash, content)
 	if merged.IsWhole() {
 		c.disk.put(hash, merged.Data)
 	} else {
-		c.disk.putSlice(hash, content)
+		c.disk.putSlice(hash, encoded)
 	}
 	return merged
 }

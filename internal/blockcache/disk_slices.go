@@ -15,10 +15,18 @@ func getSliceName(hash id.Hash, index int) id.Hash {
 	return hash
 }
 
-func (d *diskTier) putSlice(hash id.Hash, part blockslice.Slice) {
+// encodeSlice returns the stored form of part, and a copy of part in the same memory, so that both tiers share one allocation.
+func encodeSlice(part blockslice.Slice) (copied blockslice.Slice, encoded []byte) {
+	encoded = part.Encode()
+	body := encoded[len(encoded)-part.GetEncodedSize():]
+	part.Data, part.Proof = body[:len(part.Data):len(part.Data)], body[len(part.Data):]
+	return part, encoded
+}
+
+func (d *diskTier) putSlice(hash id.Hash, encoded []byte) {
 	for index := range maxSlicesPerBlock {
 		if name := getSliceName(hash, index); !d.contains(name) {
-			d.put(name, part.Encode())
+			d.put(name, encoded)
 			return
 		}
 	}
