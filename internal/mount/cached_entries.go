@@ -201,15 +201,11 @@ func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
 }
 
 // readDirectoryAfterOutdatedEntries returns the request's directory once the kernel has no entry there that it lacks.
-// The node may be without its entries, or be one of readPermissions. It reads the directory again while it waits, because an
+// The node may be one of readPermissions. It reads the directory again while it waits, because an
 // entry may be newer than the version that it has read.
 func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err error) {
 	if directory, err = r.readPermissions(); directory.Exists() || err != nil {
 		return directory, err
-	}
-	directory, _ = r.fs.Namespace.ReadContendedDirectory(r, r.Inode.Identity, "")
-	if directory.Exists() && len(r.fs.inodes.listUncheckedEntries(r.Inode, directory.Pointer.Version)) == 0 {
-		return directory, nil
 	}
 	for {
 		err := r.ReadDirectory(func(_ *tree.Snapshot, current tree.Node) error {

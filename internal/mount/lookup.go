@@ -58,9 +58,6 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	}
 	var parent tree.Node
 	child, err := r.fs.openFiles.LookupName(r, r.Inode.Identity, name, func() (child tree.Node, err error) {
-		if r.isAbsentAtBatcher(name) {
-			return child, nil
-		}
 		if child, parent, err = r.FindChild(name, treefs.RecordedLookup); err == nil && !child.Exists() && r.fs.Namespace.RecallForLookup(r, parent) {
 			child, parent, err = r.FindChild(name, treefs.RecordedLookup)
 		}
@@ -132,15 +129,6 @@ func (r *request) mayUseCachedOwner(name string, child tree.Node) bool {
 func (r *request) isLinkSource(name string) bool {
 	call := process.ReadPathCall(r.Caller.Pid, process.ReadSystemCall(r.Caller.Pid))
 	return call.IsCreation && len(call.Paths) == 2 && (path.Base(call.Paths[0].Text) == name || path.Base(call.Paths[1].Text) != name)
-}
-
-// isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.
-func (r *request) isAbsentAtBatcher(name string) bool {
-	if !r.fs.Namespace.IsContended(r.Inode.Identity) || !r.fs.inodes.findIdentity(r.Inode.NewEntry(name)).IsZero() {
-		return false
-	}
-	_, isUnused := r.fs.Namespace.ReadContendedDirectory(r, r.Inode.Identity, name)
-	return isUnused
 }
 
 // replyWithCurrentEntry gives the kernel an inode for node.

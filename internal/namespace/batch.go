@@ -21,7 +21,7 @@ const (
 	contendedAttemptCount = 2
 )
 
-// errContended hands an operation back to its caller, to be sent to the directory's batcher.
+// errContended hands an operation back to its caller, to be sent to the directory's owner.
 var errContended = errors.New("the directory is contended")
 
 type pendingOperation struct {
@@ -29,10 +29,13 @@ type pendingOperation struct {
 	upload      storage.Upload    // nil if the blocks are durable already, with the stamp operation.Epoch
 	lockSession *filelock.Session // nil if the operation depends on no lock
 	mayForward  bool
+	// yieldsToOwner hands the operation back to its caller once the leader names another peer as the directory's owner.
+	yieldsToOwner bool
 
-	deadline time.Time // of its caller, or zero
-	result   operationResult
-	done     chan struct{}
+	arrivalTime time.Time
+	deadline    time.Time // of its caller, or zero
+	result      operationResult
+	done        chan struct{}
 	// abandoned is closed if the caller has returned before the result, and may release its locks.
 	abandoned chan struct{}
 }
@@ -52,9 +55,13 @@ func (g batchGuard) GetCheck() (pointer.RecordWrite, error) {
 }
 
 func (p *pendingOperation) isAbandonedUnderLock() bool {
+	return p.lockSession != nil && p.isAbandoned()
+}
+
+func (p *pendingOperation) isAbandoned() bool {
 	select {
 	case <-p.abandoned:
-		return p.lockSession != nil
+		return true
 	default:
 		return false
 	}
@@ -65,6 +72,8 @@ type operationResult struct {
 	err error
 	// isSettled is set if the ring confirmed the result, whether success or refusal.
 	isSettled bool
+	// entryVersion, if not zero, is the version of the directory that was committed with Node, and has it under the operation's name.
+	entryVersion id.Version
 }
 
 // submit commits an operation on this peer, after the recalls that it needs.
@@ -82,6 +91,7 @@ func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operat
 func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) operationResult {
 	directory, table := id.Identity(pending.operation.Directory), &n.batches
 	pending.done, pending.abandoned = make(chan struct{}), make(chan struct{})
+	pending.arrivalTime = time.Now()
 	pending.deadline, _ = ctx.Deadline()
 	first, err := table.add(directory, pending)
 	if err != nil {
@@ -140,6 +150,7 @@ func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operati
 	predecessor, timer := b.predecessor, n.batchMetrics.startAttempt()
 	change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
 		change.WaitsForBlocks = predecessor != nil || len(operations) > 1 // Operations gather meanwhile.
+		change.Merger = n.owned.getMerger(b.directory)
 		if predecessor != nil {
 			change.AssumeVersion(b.directory, predecessor.next)
 		}
@@ -186,10 +197,10 @@ func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, bat
 			n.batches.markContended(b.directory)
 		}
 		batch = finishWhere(batch, func(pending *pendingOperation) error {
-			if pending.isAbandonedUnderLock() {
+			if pending.isAbandonedUnderLock() || pending.hasForeignBlocks() && pending.isAbandoned() { // Its origin has gone to another owner.
 				return errkind.Canceled
 			}
-			if pending.mayForward && attempt >= contendedAttemptCount {
+			if pending.mayForward && attempt >= contendedAttemptCount || pending.yieldsToOwner && n.hasOtherOwner(b.directory) {
 				return errContended
 			}
 			if pending.hasForeignBlocks() && id.Epoch(pending.operation.Epoch)+1 < n.Tree.Ring.GetEpoch() {
@@ -335,6 +346,9 @@ func (p *pendingOperation) finishCommitted(change *tree.Change) {
 	result.isSettled = !p.needsRecall()
 	if committed := change.GetResult(result.Node.Identity); committed.Exists() {
 		result.Node = committed
+		if directory := id.Identity(p.operation.Directory); change.GetDraftedEntry(directory, string(p.operation.Name)).Identity == committed.Identity {
+			result.entryVersion = change.GetResult(directory).Pointer.Version
+		}
 	}
 	if committed := change.GetResult(result.Target.Identity); !committed.Identity.IsZero() {
 		result.Target = committed

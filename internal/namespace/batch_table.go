@@ -14,7 +14,7 @@ import (
 const (
 	maxBatchSize   = 512
 	maxQueueLength = 16384
-	// contentionPeriod is how long after the last sign of contention operations go to the directory's batcher.
+	// contentionPeriod is how long after the last sign of contention operations go to the directory's owner.
 	contentionPeriod = 2 * time.Second
 )
 
@@ -39,6 +39,8 @@ type directoryQueue struct {
 type directoryBatch struct {
 	directory  id.Identity
 	operations []*pendingOperation
+	// arrivalTime is that of its first operation.
+	arrivalTime time.Time
 	// predecessor, if not nil, was committing when this batch began.
 	predecessor *directoryBatch
 	// next is the directory's version in the first attempt that was sent to the ring.
@@ -107,31 +109,26 @@ func (t *batchTable) endStoring(b *directoryBatch, next id.Version) *directoryBa
 	return queue.takeBatch(b.directory)
 }
 
-// getCommittingVersion returns the version of directory that a batch is committing, or zero.
-func (t *batchTable) getCommittingVersion(directory id.Identity) id.Version {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if queue := t.queues[directory]; queue != nil && queue.committing != nil {
-		return queue.committing.next
-	}
-	return id.Version{}
-}
-
-// isAdvancing reports whether origins should wait for the batches of directory: they have many operations, and have not stalled.
+// isAdvancing reports whether directory has batches, which have not stalled.
 func (t *batchTable) isAdvancing(directory id.Identity) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	queue := t.queues[directory]
-	if queue == nil {
-		return false
-	}
-	operationCount := len(queue.waiting)
-	for _, running := range []*directoryBatch{queue.storing, queue.committing} {
-		if running != nil {
-			operationCount += len(running.operations)
+	return queue != nil && time.Since(queue.advanceTime) < maxBatchStall
+}
+
+// getOldestAge returns how long the oldest operation in a running batch of directory has waited, or zero.
+func (t *batchTable) getOldestAge(directory id.Identity) (age time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if queue := t.queues[directory]; queue != nil {
+		for _, running := range []*directoryBatch{queue.storing, queue.committing} {
+			if running != nil {
+				age = max(age, time.Since(running.arrivalTime))
+			}
 		}
 	}
-	return operationCount >= minAwaitedOperationCount && time.Since(queue.advanceTime) < maxBatchStall
+	return age
 }
 
 // finish ends b, after endStoring.
@@ -159,7 +156,7 @@ func (q *directoryQueue) takeBatch(directory id.Identity) *directoryBatch {
 	size := countDistinctRequests(q.waiting[:min(len(q.waiting), maxBatchSize)])
 	operations, deferred := splitBatch(q.waiting[:size])
 	q.waiting = append(deferred, q.waiting[size:]...)
-	q.storing = &directoryBatch{directory: directory, operations: operations, predecessor: q.committing, done: make(chan struct{})}
+	q.storing = &directoryBatch{directory: directory, operations: operations, arrivalTime: operations[0].arrivalTime, predecessor: q.committing, done: make(chan struct{})}
 	return q.storing
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
-	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/simnet"
@@ -54,18 +53,17 @@ func TestConcurrentCreatesShareDirectoryVersions(t *testing.T) {
 	})
 }
 
-func TestOperationsApplyOnceWhenBatcherRepliesAreLost(t *testing.T) {
+func TestOperationsApplyOnceWhenOwnerRepliesAreLost(t *testing.T) {
 	runOnCluster(t, 8, func(t *testing.T, cluster *namespacetest.Cluster) {
 		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
-		batcher, err := cluster.Peers[0].Overlay.FindRoot(t.Context(), overlay.HashID(directory.Identity[:]))
-		require.NoError(t, err)
-		var origins []*namespace.Namespace
-		for index, peer := range cluster.Peers {
-			if peer.Name != batcher.Name && len(origins) < 3 {
-				origins = append(origins, cluster.Namespaces[index])
-				time.AfterFunc(100*time.Millisecond, func() { cluster.Network.SetReachable(batcher.Address, peer.Name, false) })
+		origins := cluster.Namespaces[:4]
+		time.AfterFunc(100*time.Millisecond, func() {
+			owner := getOwner(t, origins[0], directory.Identity)
+			assert.NotEmpty(t, owner)
+			for _, peer := range cluster.Peers[:len(origins)] {
+				cluster.Network.SetReachable(owner, peer.Name, peer.Name == owner)
 			}
-		}
+		})
 		raceToCreate(t, origins, "frames", 4, 40)
 		forwardedCount := uint64(0)
 		for _, peer := range cluster.Peers {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
-	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
@@ -140,8 +140,6 @@ func TestChangeWithAnUnknownOutcomeDoesNotCommitAfterItsUnlock(t *testing.T) {
 func TestFencedOperationsFailAloneInBatches(t *testing.T) {
 	runOnCluster(t, 6, func(t *testing.T, cluster *namespacetest.Cluster) {
 		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
-		batcher, err := cluster.Peers[0].Overlay.FindRoot(t.Context(), overlay.HashID(directory.Identity[:]))
-		require.NoError(t, err)
 		var locked []*namespace.Credentials
 		for _, peer := range cluster.Namespaces {
 			locked = append(locked, newLockedCredentials(t, peer))
@@ -153,7 +151,7 @@ func TestFencedOperationsFailAloneInBatches(t *testing.T) {
 		var writers sync.WaitGroup
 		var isCreated sync.Map
 		for peerIndex, peer := range cluster.Namespaces {
-			isExpiring := peerIndex%2 == 0 || cluster.Peers[peerIndex].Name == batcher.Name
+			var isExpiring atomic.Bool
 			for writerIndex, credentials := range []*namespace.Credentials{superuser, locked[peerIndex], locked[peerIndex]} {
 				writers.Go(func() {
 					var err error
@@ -162,7 +160,7 @@ func TestFencedOperationsFailAloneInBatches(t *testing.T) {
 						_, err = peer.Create(t.Context(), credentials, namespace.Entry{Directory: directory.Identity, Name: name}, newFile)
 						isCreated.Store(name, err == nil)
 					}
-					if isExpiring && credentials != superuser {
+					if isExpiring.Load() && credentials != superuser {
 						assert.ErrorIs(t, err, filelock.ErrSessionLost)
 						assert.True(t, credentials.LockSession.IsLost())
 					} else {
@@ -170,12 +168,13 @@ func TestFencedOperationsFailAloneInBatches(t *testing.T) {
 					}
 				})
 			}
-			if isExpiring {
-				writers.Go(func() {
-					time.Sleep(400 * time.Millisecond)
+			writers.Go(func() {
+				time.Sleep(400 * time.Millisecond)
+				if peerIndex%2 == 0 || peer.Tree.Ring.GetOwner(directory.Identity) == peer.Transport.Address() {
+					isExpiring.Store(true)
 					expireSession(t, peer, locked[peerIndex])
-				})
-			}
+				}
+			})
 		}
 		writers.Wait()
 		for name, expected := range isCreated.Range {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -17,20 +18,20 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// Writers of a contended directory send their operations to its batcher, the overlay root of its identity. Each
-// such operation has a request ID that the ring records with its outcome, refusals included. So when the batcher
+// Writers of a contended directory send their operations to its owner (owner.go). Each
+// such operation has a request ID that the ring records with its outcome, refusals included. So when the owner
 // is slow or dead the origin can attempt the operation itself, and it still takes effect at most once.
 
 const (
-	// forwardTimeout is how long an origin waits for a silent batcher before it attempts the operation itself.
+	// forwardTimeout is how long an origin waits for a silent owner before it attempts the operation itself.
 	forwardTimeout = time.Second
-	// maxTimeoutDoublings limits its growth when the operation returns to the batcher.
+	// maxTimeoutDoublings limits its growth when the operation returns to the owner.
 	maxTimeoutDoublings = 2
 )
 
 var applyOperationMethod = &rpc.Method{ID: 400, Name: "namespace.ApplyOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
 
-// applyFencedOperationMethod carries an operation that has a lock session. A batcher that would ignore that field does
+// applyFencedOperationMethod carries an operation that has a lock session. An owner that would ignore that field does
 // not have the method.
 var applyFencedOperationMethod = &rpc.Method{ID: 403, Name: "namespace.ApplyFencedOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
 
@@ -47,16 +48,11 @@ func getRequestID(message requestReference) (requestID pointer.RequestID, hasID 
 	return pointer.RequestID{Session: [16]byte(message.GetRequestSession()), Sequence: message.GetRequestSequence()}, true
 }
 
-// forward has the directory's batcher commit pending. If that fails it attempts the operation on this peer, and
-// returns to the batcher after conflicts: origins that all kept trying would starve it and each other.
+// forward has the directory's owner commit pending. If that fails it attempts the operation on this peer, and
+// returns to the owner after conflicts: origins that all kept trying would starve it and each other.
 func (n *Namespace) forward(ctx context.Context, pending pendingOperation) operationResult {
 	operation, upload, lockSession := pending.operation, pending.upload, pending.lockSession
-	pending.mayForward = false
 	directory := id.Identity(operation.Directory)
-	if n.findBatcher(ctx, directory) == n.Transport.Address() {
-		n.observeOrigin(directory, n.host)
-		return n.submit(ctx, pending)
-	}
 	if upload != nil {
 		if err := upload.Wait(ctx); err != nil {
 			return operationResult{err: err}
@@ -70,12 +66,13 @@ func (n *Namespace) forward(ctx context.Context, pending pendingOperation) opera
 		operation.LockSession, operation.LockSessionRevision = name, uint64(revision)
 	}
 
-	var silentAddress string // of a batcher that may have received the operation
+	var silentAddress string // of an owner that may have received the operation
 	for round := 0; ; round++ {
-		address := n.findBatcher(ctx, directory)
-		isRemote := address != n.Transport.Address()
-		if address != "" && isRemote && !lockSession.IsLost() {
-			result, err := n.callBatcher(ctx, address, forwardTimeout<<min(round, maxTimeoutDoublings), operation, upload)
+		address, hasFailed := n.findOwner(ctx, directory), false
+		if pending.yieldsToOwner = address == n.Transport.Address(); pending.yieldsToOwner {
+			n.observeOrigin(directory, n.host)
+		} else if address != "" && !lockSession.IsLost() {
+			result, err := n.callOwner(ctx, address, forwardTimeout<<min(round, maxTimeoutDoublings), operation, upload)
 			if err == nil {
 				if errors.Is(result.err, filelock.ErrSessionLost) {
 					lockSession.MarkLost()
@@ -85,36 +82,40 @@ func (n *Namespace) forward(ctx context.Context, pending pendingOperation) opera
 			if wasUndelivered := errors.Is(err, rpc.ErrTransport) && errkind.Of(err) == errkind.Unavailable; !wasUndelivered && errkind.Of(err) != errkind.NoSpace {
 				silentAddress = address
 			}
-			// An empty address keeps further operations from waiting for the same batcher.
-			n.batchers.Set(directory, peerObservation{time: time.Now()})
+			n.failedOwners.Set(directory, peerObservation{peer: address, time: time.Now()})
+			if successor := n.claimDirectory(ctx, directory); successor != "" && successor != address && ctx.Err() == nil {
+				continue
+			}
+			hasFailed = true
 		}
 		operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
-		pending.mayForward = isRemote
+		pending.mayForward = hasFailed || n.hasOtherOwner(directory)
 		result := n.submit(ctx, pending)
 		if errors.Is(result.err, pointer.ErrEpochExpired) && ctx.Err() == nil { // That is no outage: the next round takes the new epoch.
 			continue
 		}
 		if errors.Is(result.err, errContended) {
-			n.batchers.Invalidate(directory)
+			if n.failedOwners.Invalidate(directory); hasFailed { // Hundreds of origins may be competing until the leader names another owner.
+				goroutine.Sleep(ctx, claimInterval)
+			}
 			if result.err = tree.WaitBeforeRetry(ctx, contendedAttemptCount*(round+1)); result.err == nil {
 				continue
 			}
 		}
-		n.sampleContention(directory)
 		if !result.isSettled && silentAddress != "" {
 			// execute would wait too, but with a new request ID.
 			if result.err = n.Tree.WaitThroughOutage(ctx, result.err); result.err == nil {
 				continue
 			}
 			lockSession.RecordUnknownOutcome() // The renewal tells the ring that the request ID is released.
-			result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", silentAddress, result.err)
+			result.err = errkind.OutcomeUnknown.Errorf("the directory's owner at %s did not answer: %w", silentAddress, result.err)
 		}
 		return result
 	}
 }
 
-// callBatcher returns a settled result, or the error of the call. The blocks of upload are durable.
-func (n *Namespace) callBatcher(ctx context.Context, address string, timeout time.Duration, operation *namespacepb.Operation, upload storage.Upload) (operationResult, error) {
+// callOwner returns a settled result, or the error of the call. The blocks of upload are durable.
+func (n *Namespace) callOwner(ctx context.Context, address string, timeout time.Duration, operation *namespacepb.Operation, upload storage.Upload) (operationResult, error) {
 	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
 	if upload != nil {
 		operation.Epoch = uint32(upload.GetEpoch())
@@ -123,7 +124,7 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	if rootUpload := n.addPrediction(ctx, operation); rootUpload != nil {
 		defer rootUpload.Close()
 	}
-	ctx, cancel := n.watchBatcher(ctx, address, timeout, operation)
+	ctx, cancel := n.watchOwner(ctx, address, timeout, operation)
 	defer cancel()
 	method := applyOperationMethod
 	if operation.LockSession != "" {
@@ -133,21 +134,25 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	if err := n.Transport.Call(ctx, address, method, operation, &reply); err != nil {
 		return operationResult{}, err
 	}
-	if reply.IsContended {
-		n.batches.markContended(id.Identity(operation.Directory))
-	}
-	if reply.IsBatcher {
-		n.batchers.Set(id.Identity(operation.Directory), peerObservation{peer: address, time: time.Now()})
-	}
+	n.batches.markContended(id.Identity(operation.Directory))
 	result := n.decodeReply(&reply)
 	n.observeForwardedCommit(operation, result.Outcome)
 	if result.err == nil {
 		n.rememberNode(result.Node, reply.Node) // The save that follows a create then needs neither a pointer read nor a fetch.
+		n.rememberEntry(operation, result.Node, reply.DirectoryVersion)
 	}
 	return result, nil
 }
 
-// observeForwardedCommit keeps the last known tree from being older than an operation that the batcher committed.
+// rememberEntry records that the name of operation leads to file in directoryVersion, unless that is empty.
+func (n *Namespace) rememberEntry(operation *namespacepb.Operation, file tree.Node, directoryVersion []byte) {
+	if len(directoryVersion) == len(id.Version{}) && file.Exists() && !file.IsDirectory() {
+		entry := version.Entry{Name: string(operation.Name), Identity: file.Identity, Kind: file.Root.Kind}
+		n.Tree.RememberEntry(id.Identity(operation.Directory), id.Version(directoryVersion), file.Pointer.Index, entry)
+	}
+}
+
+// observeForwardedCommit keeps the last known tree from being older than an operation that the owner committed.
 func (n *Namespace) observeForwardedCommit(operation *namespacepb.Operation, outcome Outcome) {
 	index := max(outcome.Node.Pointer.Index, outcome.Target.Pointer.Index)
 	n.Tree.Ring.ObserveCommit(index)
@@ -156,15 +161,6 @@ func (n *Namespace) observeForwardedCommit(operation *namespacepb.Operation, out
 		if !identity.IsZero() {
 			n.Tree.RecordSeen(identity, index)
 		}
-	}
-}
-
-// observeOrigin marks directory as contended if its last two operations came from different peers.
-func (n *Namespace) observeOrigin(directory id.Identity, origin string) {
-	last, isKnown := n.origins.GetIfPresent(directory)
-	n.origins.Set(directory, peerObservation{peer: origin, time: time.Now()})
-	if isKnown && last.peer != origin && time.Since(last.time) < contentionPeriod {
-		n.batches.markContended(directory)
 	}
 }
 
@@ -191,11 +187,15 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	} else if !result.isSettled {
 		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}
-	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory), IsBatcher: n.isBatcher(directory)}
+	n.observeOrigin(directory, caller.Name) // After a long wait the directory is still contended.
+	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
 	if result.err != nil {
 		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
 	} else {
 		reply.Node, reply.Target = encodeNode(result.Node), encodeNode(result.Target)
+		if !result.entryVersion.IsZero() {
+			reply.DirectoryVersion = result.entryVersion[:]
+		}
 	}
 	return reply, nil
 }
@@ -210,7 +210,7 @@ func (n *Namespace) decodeReply(reply *namespacepb.OperationReply) operationResu
 	result.Node, nodeErr = decodeNode(reply.Node)
 	result.Target, targetErr = decodeNode(reply.Target)
 	if err := errors.Join(nodeErr, targetErr); err != nil {
-		result.err = errkind.OutcomeUnknown.Errorf("decode the batcher's reply: %w", err)
+		result.err = errkind.OutcomeUnknown.Errorf("decode the owner's reply: %w", err)
 	}
 	return result
 }

@@ -35,13 +35,11 @@ var (
 
 // lookUp reads name as the mount does, and returns its node.
 func lookUp(ctx context.Context, peer *namespace.Namespace, directory id.Identity, name string) (node tree.Node, err error) {
-	if _, isUnused := peer.ReadContendedDirectory(ctx, directory, name); isUnused {
-		return tree.Node{}, nil
-	}
 	return node, peer.Tree.Read(ctx, func(snapshot *tree.Snapshot) error {
 		parent, err := snapshot.Load(ctx, directory)
 		if err == nil {
 			node, err = snapshot.Lookup(ctx, parent, name)
+			peer.LimitToLookup(snapshot, parent, name)
 		}
 		return err
 	})
@@ -64,8 +62,10 @@ func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Iden
 	if file, err = peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: file, Directory: directory, Content: version.NewInlineContent([]byte(name))}); err != nil {
 		return err
 	}
-	if _, err = lookUp(ctx, peer, directory, name); err != nil {
-		return err
+	for _, renamed := range []string{name + ".tmp", name} {
+		if _, err = lookUp(ctx, peer, directory, renamed); err != nil {
+			return err
+		}
 	}
 	source := namespace.Entry{Directory: directory, Name: name + ".tmp", Base: namespace.GetBase(file)}
 	if _, err = peer.Rename(ctx, superuser, source, namespace.Entry{Directory: directory, Name: name}, namespace.RenameReplace); err != nil {

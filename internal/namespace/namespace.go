@@ -26,7 +26,7 @@ const DefaultTimeout = 30 * time.Second
 // Config holds the dependencies of a Namespace.
 type Config struct {
 	Tree *tree.Tree
-	// Transport and Overlay find and reach the peer that batches the operations on a contended directory.
+	// Transport reaches the owner of a contended directory. Overlay has this peer's name.
 	Transport rpc.Transport
 	Overlay   *overlay.Node
 	// GetRetention returns the ring's retention period.
@@ -35,6 +35,8 @@ type Config struct {
 	MountDirectory string
 	// DefersCreates reports whether every peer knows deferred creates. Nil means true.
 	DefersCreates func() bool
+	// GetLoad returns the pointer.DirectoryClaim.Load of this machine. Nil means zero.
+	GetLoad func() float32
 	// RepeatErasure is gc.Collector.RepeatErasure. Nil means that nothing is erased.
 	RepeatErasure func(context.Context) error
 	Logger        *slog.Logger
@@ -62,10 +64,11 @@ type Namespace struct {
 	rules           ruleCache
 	conflictLimiter conflictLimiter
 	outage          ringOutage
-	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
-	// one to batch an operation on it.
-	batchers, origins *otter.Cache[id.Identity, peerObservation]
-	batcherChecks     singleflight.Group
+	// failedOwners has, for a directory, the last owner whose call failed, and origins the last peer that asked this
+	// one to commit an operation on it.
+	failedOwners, origins *otter.Cache[id.Identity, peerObservation]
+	claims                singleflight.Group
+	owned                 ownedDirectories
 	// forwardedRequests has a key for the pointer.RequestID of each operation that this peer is batching for another.
 	forwardedRequests sync.Map
 	removedNames      *removedNameCache
@@ -80,18 +83,21 @@ func New(config Config) *Namespace {
 	if config.DefersCreates == nil {
 		config.DefersCreates = func() bool { return true }
 	}
-	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
+	if config.GetLoad == nil {
+		config.GetLoad = func() float32 { return 0 }
+	}
+	n := &Namespace{Config: config, host: config.Overlay.Self().Name, failedOwners: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.Policy = policy.New(config.Tree, config.Metrics)
 	n.removedNames, n.deletedHolders = newRemovedNameCache(), newDeletedHolderCache()
 	n.batches.initialize()
+	n.owned.mergers = map[id.Identity]*tree.LogMerger{}
 	n.batchMetrics = newBatchMetrics(config.Metrics)
 	n.recalls.running = map[uint64]*recall{}
 	n.openVersions.initialize()
 	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)
-	rpc.Handle(config.Transport, summarizeVersionsMethod, n.handleSummaryRequest)
 	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
 	rpc.Handle(config.Transport, recallMethod, n.handleRecall)
 	return n

@@ -152,7 +152,7 @@ func (n *Namespace) checkOperation(ctx context.Context, credentials *Credentials
 }
 
 func (n *Namespace) newPendingOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *pendingOperation {
-	return &pendingOperation{lockSession: credentials.LockSession, mayForward: true, operation: &namespacepb.Operation{
+	return &pendingOperation{lockSession: credentials.LockSession, mayForward: true, yieldsToOwner: true, operation: &namespacepb.Operation{
 		Kind: kind, Directory: entry.Directory[:], Name: []byte(entry.Name), TargetBase: entry.Base.encode(),
 		Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups, User: credentials.User, Host: n.host,
 	}}
@@ -172,20 +172,18 @@ func (n *Namespace) execute(ctx context.Context, pending *pendingOperation) (Out
 	}
 }
 
-// executeOnce commits pending, at the directory's batcher if the directory is contended.
+// executeOnce commits pending, at the directory's owner if the directory is contended.
 func (n *Namespace) executeOnce(ctx context.Context, pending *pendingOperation) (Outcome, error) {
 	directory := id.Identity(pending.operation.Directory)
 	if err := CheckName(directory, string(pending.operation.Name)); err != nil {
 		return Outcome{}, err
 	}
 	var result operationResult
-	if result.err = errContended; !pending.mayForward || !n.checkContention(ctx, directory) {
+	if result.err = errContended; !pending.mayForward || !n.batches.isContended(directory) && n.Tree.Ring.GetOwner(directory) == "" {
 		result = n.submit(ctx, *pending)
 	}
 	if result.err == errContended { //nolint:errorlint // The sentinel is never wrapped.
 		result = n.forward(ctx, *pending)
-	} else {
-		n.sampleContention(directory)
 	}
 	return result.Outcome, result.err
 }

@@ -129,10 +129,12 @@ func (w *pathWalk) limitToSteps(result tree.Node) {
 	}
 }
 
-// LimitToLookup is Snapshot.LimitToNames, unless this peer is one of several writers of directory. A writer looks up the names
-// that it is about to change, so the batcher would have to wait for the revocation of each of its leases.
+// LimitToLookup is Snapshot.LimitToNames. One of several writers of directory takes no lease, because it looks up the names that
+// it is about to change, and the owner would have to wait for the revocations.
 func (n *Namespace) LimitToLookup(snapshot *tree.Snapshot, directory tree.Node, name string) {
-	if !n.IsContended(directory.Identity) {
+	if n.IsContended(directory.Identity) {
+		snapshot.LimitToUnleasedName(directory, name)
+	} else {
 		snapshot.LimitToNames(directory, name)
 	}
 }

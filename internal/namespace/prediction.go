@@ -10,9 +10,9 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// A batcher that loaded and stored the files of hundreds of operations would wait for the slowest of hundreds of holders,
+// An owner that loaded and stored the files of hundreds of operations would wait for the slowest of hundreds of holders,
 // twice for each batch. So an origin drafts its operation on the versions that it saw last, stores the files' new roots,
-// and sends the files that it has assumed. The batcher drafts and checks the operation again: to it, the assumed files are
+// and sends the files that it has assumed. The owner drafts and checks the operation again: to it, the assumed files are
 // hints that the commit confirms, and it uses a stored root only if its own draft has that hash. A wrong prediction
 // therefore costs only time. See journal/busy-directories.md.
 
@@ -59,7 +59,7 @@ func (c *Change) lookUpLastSeen(ctx context.Context, entry Entry) (location Loca
 	}
 	identity := entry.Base.Identity
 	if identity.IsZero() {
-		identity = c.namespace.Tree.Versions.LookupCachedEntry(ctx, location.Parent.Root.Content, entry.Name).Identity
+		identity = c.namespace.Tree.GuessEntry(ctx, location.Parent, entry.Name).Identity
 	}
 	if !identity.IsZero() {
 		location.Node = c.namespace.Tree.GetLastSeen(identity)
@@ -76,7 +76,7 @@ func (n *Namespace) rememberNode(node tree.Node, encoded *namespacepb.Node) (isR
 	return isRemembered
 }
 
-// refreshHints brings the batcher's hints of the files of operation up to date before it joins a batch, in which an
+// refreshHints brings the owner's hints of the files of operation up to date before it joins a batch, in which an
 // outdated one would make all operations conflict. After a prediction that needs no I/O. It returns the versions
 // whose roots it has cached. The caller evicts them afterwards, because an origin that has missed a purge can send a purged one.
 func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Operation) (cachedVersions []id.Version) {
@@ -84,6 +84,9 @@ func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Ope
 		if node, err := decodeNode(encoded); err == nil && n.rememberNode(node, encoded) {
 			cachedVersions = append(cachedVersions, node.Pointer.Version)
 		}
+	}
+	if directory := n.Tree.GetLastSeen(id.Identity(operation.Directory)); directory.IsDirectory() { // The batch then waits for no leaf.
+		_, _, _ = n.Tree.Versions.LookupEntry(ctx, directory.Root.Content, string(operation.Name))
 	}
 	for _, base := range []Base{decodeBase(operation.SourceBase), decodeBase(operation.TargetBase)} {
 		if base.Check(n.Tree.GetLastSeen(base.Identity)) != nil {

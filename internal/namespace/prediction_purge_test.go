@@ -12,7 +12,7 @@ import (
 )
 
 // missPurge leaves the first origin with the root of a small file, which contains its content, after another peer has removed
-// the file and the batcher has dropped its caches.
+// the file and the owner has dropped its caches.
 func (d *busyDirectory) missPurge(t *testing.T) tree.Node {
 	file := d.createAndSave(t, d.origins[0], "secret")
 	resolveNode(t, d.origins[0], "frames/secret")
@@ -24,8 +24,8 @@ func (d *busyDirectory) missPurge(t *testing.T) tree.Node {
 		return change.Remove(t.Context(), location, false, namespace.Base{})
 	})
 	require.NoError(t, err)
-	resolveNode(t, d.batcher, "frames")
-	require.NoError(t, d.batcher.Tree.ForgetPurged(t.Context()))
+	resolveNode(t, d.owner, "frames")
+	require.NoError(t, d.owner.Tree.ForgetPurged(t.Context()))
 	return file
 }
 
@@ -33,14 +33,14 @@ func (d *busyDirectory) renamePurgedFile(t *testing.T) {
 	d.originRings[0].commitCount.Store(0)
 	_, err := d.origins[0].Rename(t.Context(), superuser, d.getEntry("secret"), d.getEntry("moved"), namespace.RenameReplace)
 	require.ErrorIs(t, err, errkind.NotFound)
-	require.Zero(t, d.originRings[0].commitCount.Load(), "the batcher refused the rename")
+	require.Zero(t, d.originRings[0].commitCount.Load(), "the owner refused the rename")
 }
 
-func TestBatcherKeepsNoPurgedRootThatAnOriginSends(t *testing.T) {
+func TestOwnerKeepsNoPurgedRootThatAnOriginSends(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		file := d.missPurge(t)
 		d.renamePurgedFile(t)
-		_, isCached := d.batcher.Tree.Versions.GetCachedRoot(file.Pointer.Version)
+		_, isCached := d.owner.Tree.Versions.GetCachedRoot(file.Pointer.Version)
 		require.False(t, isCached)
 	})
 }

@@ -79,6 +79,7 @@ func (p *peer) start(ctx context.Context) error {
 	versions.AllowPatchesIf(func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches })
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
+		GetLoad:        getLoadPerCore,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
 		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, ReadParts: p.ring.ReadParts, NeedsLease: p.ring.NeedsLease, PrefetchNames: p.ring.PrefetchNames, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
 			RecordsFileParents: p.recordsFileParents, RecordsLinks: p.recordsLinks, SeenIndexes: p.seenIndexes,

@@ -88,6 +88,12 @@ type Ring interface {
 	// NewRequestID allocates the ID of an Operation. The ring remembers its settlement until release is called.
 	NewRequestID() (requestID RequestID, release func())
 
+	// ClaimDirectory returns the address of the directory's owner, which can be this peer, or "" if the leader names none.
+	ClaimDirectory(ctx context.Context, claim DirectoryClaim) (address string, err error)
+	// GetOwner returns the owner of directory that the leader has reported within OwnerTimeout, or "". Reads and commits
+	// bring such reports. It makes no network call.
+	GetOwner(directory id.Identity) (address string)
+
 	// ReadRecords returns the records with the given keys, linearizably. A missing record has Revision zero.
 	ReadRecords(ctx context.Context, keys []string) ([]Record, error)
 

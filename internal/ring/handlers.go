@@ -34,6 +34,7 @@ func (s *Server) registerHandlers() {
 	registerHandler(s, ringpb.MethodRelay, (*replica).relayRequest)
 	registerHandler(s, ringpb.MethodRelayBatch, (*replica).receiveRelayBatch)
 	registerHandler(s, ringpb.MethodEndReservation, (*replica).endReservation)
+	registerHandler(s, ringpb.MethodClaimDirectory, (*replica).claimDirectory)
 	registerHandler(s, ringpb.MethodKeepAlive, (*replica).answerKeepAlive)
 	registerHandler(s, ringpb.MethodPoll, (*replica).answerPoll)
 	registerHandler(s, ringpb.MethodConfirmLeadership, (*replica).confirmLeadership)

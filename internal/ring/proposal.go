@@ -65,7 +65,7 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	} else if batch.Lease != nil {
 		response.Lease = leases.Renew(batch.Lease)
 	}
-	response.Header = r.newHeader()
+	response.Header, response.Owners = r.newHeader(), r.listChangedDirectoryOwners(batch)
 	return response, nil
 }
 
@@ -79,6 +79,7 @@ func (r *replica) replicateBatch(ctx context.Context, leases *lease.Table, batch
 		return nil, r.newNotLeaderError()
 	}
 	pending := &proposal{encodedBatch: encodedBatch, done: make(chan struct{})}
+	r.nameChanges.Record(batch)
 	if err = leases.BeginChange(batch); err != nil {
 		return nil, err
 	}

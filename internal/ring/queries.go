@@ -70,7 +70,12 @@ func (r *replica) readCurrent(_ context.Context, query *ringpb.Query, answer *ri
 	if leases := r.leases.Load(); leases != nil && query.Lease != nil {
 		answer.Lease = leases.Grant(answer.Header.Term, query.Lease, identities)
 	}
-	return r.readPointers(identities, undecided, answer)
+	if err := r.readPointers(identities, undecided, answer); err != nil {
+		return err
+	}
+	r.checkNames(identities, query.Lease.GetParts(), answer)
+	answer.Owners = r.owners.ListOwners(identities)
+	return nil
 }
 
 // readPointers answers from the applied state, and marks what undecided, which may be nil, can have changed.

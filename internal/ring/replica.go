@@ -16,6 +16,8 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/election"
 	"github.com/pumalo/pumalo/internal/ring/insync"
 	"github.com/pumalo/pumalo/internal/ring/lease"
+	"github.com/pumalo/pumalo/internal/ring/namechange"
+	"github.com/pumalo/pumalo/internal/ring/owner"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/relay"
 	"github.com/pumalo/pumalo/internal/ring/reservation"
@@ -53,6 +55,8 @@ type replica struct {
 	leases       atomic.Pointer[lease.Table] // of leadership, for use without the mutex
 	checkpoints  checkpointTable
 	reservations reservation.Table
+	owners       owner.Table
+	nameChanges  namechange.Table
 	pacer        pacer
 	requestMeter relay.Meter
 	relay        *relay.Service

@@ -242,6 +242,14 @@ func (c *Change) GetResult(identity id.Identity) Node {
 	return Node{}
 }
 
+// GetDraftedEntry returns the last entry that SetEntry was given for name, or else a zero one.
+func (c *Change) GetDraftedEntry(directory id.Identity, name string) version.Entry {
+	if drafted := c.drafts[directory]; drafted != nil {
+		return drafted.entries[name]
+	}
+	return version.Entry{}
+}
+
 func (c *Change) stamp(root *version.Root) {
 	root.ChangeTime, root.Author, root.Host, root.Annotation = c.Time, c.Author.User, c.Author.Host, nil
 }

@@ -42,6 +42,9 @@ func (s *Snapshot) findEntry(ctx context.Context, directory Node, name string) (
 	if err := RequireDirectory(directory); err != nil {
 		return entry, false, err
 	}
+	if own := s.findOwnEntry(directory, name); own != nil {
+		return own.entry, true, nil
+	}
 	entry, isFound, err = s.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
 	return entry, isFound && err == nil, ClassifyBlockError(err)
 }

@@ -18,17 +18,62 @@ const maxListedNames = pointer.NameClassCount
 // and the entries of names, present or not, together with those of earlier calls. The run may then be confirmed although
 // directory is not the current version, so its other entries, times, link count, sequence numbers and author can be outdated.
 func (s *Snapshot) LimitToNames(directory Node, names ...string) {
+	s.addPartialRead(directory, names)
+}
+
+// addPartialRead returns nil if the run needs the current version of directory.
+func (s *Snapshot) addPartialRead(directory Node, names []string) *pointer.PartialRead {
 	if s.mode != modeOptimistic || !directory.IsDirectory() || directory.IsLost() {
-		return
+		return nil
 	}
 	position := s.findPosition(directory.Identity)
-	index := slices.IndexFunc(s.partialReads, func(read pointer.PartialRead) bool { return read.Position == position })
-	if index < 0 {
-		index, s.partialReads = len(s.partialReads), append(s.partialReads, pointer.PartialRead{Position: position, Known: s.pointers[position]})
+	read := s.findPartialRead(position)
+	if read == nil {
+		s.partialReads = append(s.partialReads, pointer.PartialRead{Position: position, Known: s.pointers[position]})
+		read = &s.partialReads[len(s.partialReads)-1]
 	}
 	for _, name := range names {
-		s.partialReads[index].Classes = append(s.partialReads[index].Classes, pointer.GetNameClass(name))
+		read.Classes = append(read.Classes, pointer.GetNameClass(name))
+		checked := pointer.CheckedName{Hash: pointer.HashName(name)}
+		if used := s.findUsedEntry(directory, name); used != nil {
+			checked.Version = used.version
+		}
+		read.Names = append(read.Names, checked)
 	}
+	return read
+}
+
+func (s *Snapshot) findPartialRead(position int) *pointer.PartialRead {
+	if index := slices.IndexFunc(s.partialReads, func(read pointer.PartialRead) bool { return read.Position == position }); index >= 0 {
+		return &s.partialReads[index]
+	}
+	return nil
+}
+
+// LimitToUnleasedName is LimitToNames for a name that another peer is about to change. It asks for no lease on that name or
+// on its file, for whose revocation that change would wait.
+func (s *Snapshot) LimitToUnleasedName(directory Node, name string) {
+	read := s.addPartialRead(directory, []string{name})
+	if read == nil {
+		return
+	}
+	read.DeclinesLease = true
+	entry := s.tree.GuessEntry(context.Background(), directory, name)
+	if position := s.findPosition(entry.Identity); position >= 0 && entry.Kind != version.KindDirectory && s.findPartialRead(position) == nil {
+		s.partialReads = append(s.partialReads, pointer.PartialRead{Position: position, DeclinesLease: true})
+	}
+}
+
+// isConfirmedBy reports whether current, the result of readUsedPointers, has everything that the run has used.
+func (s *Snapshot) isConfirmedBy(current []pointer.Pointer) bool {
+	for position, used := range s.pointers {
+		if current[position].Version != used.Version {
+			if read := s.findPartialRead(position); read == nil || !read.IsUnchanged {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // readUsedPointers returns the current pointers of the read set, or for a partial read one that has the same parts.
@@ -56,7 +101,7 @@ func encodePermissions(root version.Root) []byte {
 func (d *draft) newEntryChange() pointer.EntryChange {
 	change := pointer.EntryChange{Directory: d.base.Identity, Classes: make([]pointer.NameClass, 0, len(d.entries))}
 	for name := range d.entries {
-		change.Classes = append(change.Classes, pointer.GetNameClass(name))
+		change.Classes, change.NameHashes = append(change.Classes, pointer.GetNameClass(name)), append(change.NameHashes, pointer.HashName(name))
 	}
 	return change
 }

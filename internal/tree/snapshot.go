@@ -42,6 +42,9 @@ type Snapshot struct {
 	positions  map[id.Identity]int // nil while the read set is small
 	// partialReads are the directories of the read set that LimitToNames has named.
 	partialReads []pointer.PartialRead
+	// ownEntryCount is that of the tree at the start of a Read, and otherwise zero. usedEntries are those that its lookups have used.
+	ownEntryCount uint64
+	usedEntries   []*ownEntry
 
 	// ringErr is a failure to reach the ring, which no further run can cure.
 	ringErr error
@@ -266,14 +269,15 @@ func (s *Snapshot) confirm(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	isConfirmed := true
+	if s.isConfirmedBy(current) {
+		return true, nil
+	}
 	for position, identity := range s.identities {
 		if current[position].Version != s.pointers[position].Version {
-			isConfirmed = false
 			s.pointers[position] = current[position]
 			s.tree.Remember(identity, current[position])
 		}
 	}
 	s.index = index
-	return isConfirmed, nil
+	return false, nil
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -39,7 +40,7 @@ type Config struct {
 	// one commit index it returns that index, else zero. It does not retain identities. Nil means Ring.Read.
 	ReadCurrent func(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error)
 	// ReadParts is ReadCurrent, except that the result for each of partialReads can be its Known pointer, with index zero, if
-	// its parts are those of the current version. It does not retain partialReads. Nil means ReadCurrent.
+	// its parts are those of the current version. It may set their IsUnchanged instead, and does not retain them. Nil means ReadCurrent.
 	ReadParts func(ctx context.Context, identities []id.Identity, partialReads []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error)
 	// NeedsLease reports whether a ReadCurrent of identity now would save a later one its request. Nil means never.
 	NeedsLease func(identity id.Identity) bool
@@ -66,6 +67,10 @@ type Tree struct {
 	listings      *otter.Cache[string, recordListing] // by prefix
 
 	neighbors neighborState
+
+	ownEntries    *otter.Cache[entryKey, *ownEntry]
+	ownEntryCount atomic.Uint64 // of the calls of RememberEntry
+	ownEntryMutex sync.Mutex    // orders those calls
 
 	// lossTimes has the time at which each lost root was last searched for, and placeholders what its entry last led to.
 	lossTimes    *otter.Cache[id.Version, time.Time]
@@ -128,6 +133,7 @@ func New(config Config) *Tree {
 	return &Tree{
 		Config:        config,
 		neighbors:     newNeighborState(),
+		ownEntries:    otter.Must(&otter.Options[entryKey, *ownEntry]{MaximumSize: maxOwnEntries}),
 		lossTimes:     otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
 		placeholders:  otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
 		listings:      otter.Must(&otter.Options[string, recordListing]{MaximumSize: maxListings}),
@@ -159,6 +165,7 @@ func (t *Tree) Pin(ctx context.Context) (*Snapshot, error) {
 func (t *Tree) Read(ctx context.Context, read func(*Snapshot) error) error {
 	for {
 		snapshot := t.newOptimisticSnapshot()
+		snapshot.ownEntryCount = t.ownEntryCount.Load()
 		readErr := read(snapshot)
 		if snapshot.ringErr != nil {
 			return snapshot.ringErr

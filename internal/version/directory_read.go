@@ -98,4 +98,3 @@ func (s *Store) appendEntries(ctx context.Context, entries []Entry, n *directory
 	}
 	return entries, nil
 }
-

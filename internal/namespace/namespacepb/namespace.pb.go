@@ -112,7 +112,7 @@ type Operation struct {
 	LockSession         string `protobuf:"bytes,19,opt,name=lock_session,json=lockSession,proto3" json:"lock_session,omitempty"`
 	LockSessionRevision uint64 `protobuf:"varint,20,opt,name=lock_session_revision,json=lockSessionRevision,proto3" json:"lock_session_revision,omitempty"`
 	IsPrepared          bool   `protobuf:"varint,30,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"` // create: the origin has checked the permissions, and new_root has its final owner and mode
-	// The origin's prediction of the operation's effect on files. The batcher may ignore it, and checks what it uses.
+	// The origin's prediction of the operation's effect on files. The owner may ignore it, and checks what it uses.
 	KnownNodes    []*Node       `protobuf:"bytes,31,rep,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`    // the source and the target, as the origin saw them last
 	StoredRoots   []*StoredRoot `protobuf:"bytes,32,rep,name=stored_roots,json=storedRoots,proto3" json:"stored_roots,omitempty"` // on three peers, with the stamp epoch
 	unknownFields protoimpl.UnknownFields
@@ -431,15 +431,15 @@ func (x *Base) GetContentSequence() uint64 {
 
 // OperationReply reports a settled operation. An RPC error instead means that it may be unsettled.
 type OperationReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ErrorKind     uint32                 `protobuf:"varint,1,opt,name=error_kind,json=errorKind,proto3" json:"error_kind,omitempty"`
-	ErrorText     string                 `protobuf:"bytes,2,opt,name=error_text,json=errorText,proto3" json:"error_text,omitempty"`
-	Node          *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	Target        *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
-	IsContended   bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"` // the batcher recently served more than one peer for this directory
-	IsBatcher     bool                   `protobuf:"varint,6,opt,name=is_batcher,json=isBatcher,proto3" json:"is_batcher,omitempty"`       // the peer has recently found itself to be the directory's overlay root
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ErrorKind        uint32                 `protobuf:"varint,1,opt,name=error_kind,json=errorKind,proto3" json:"error_kind,omitempty"`
+	ErrorText        string                 `protobuf:"bytes,2,opt,name=error_text,json=errorText,proto3" json:"error_text,omitempty"`
+	Node             *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Target           *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
+	IsContended      bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`               // the owner recently served more than one peer for this directory; for origins of earlier releases
+	DirectoryVersion []byte                 `protobuf:"bytes,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"` // if not empty, it was committed with node, and has that under the operation's name
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OperationReply) Reset() {
@@ -507,171 +507,14 @@ func (x *OperationReply) GetIsContended() bool {
 	return false
 }
 
-func (x *OperationReply) GetIsBatcher() bool {
+func (x *OperationReply) GetDirectoryVersion() []byte {
 	if x != nil {
-		return x.IsBatcher
-	}
-	return false
-}
-
-// SummaryRequest asks a directory's batcher about the newest versions that it knows, which need not be committed.
-type SummaryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // may be empty
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SummaryRequest) Reset() {
-	*x = SummaryRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SummaryRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SummaryRequest) ProtoMessage() {}
-
-func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
-func (*SummaryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *SummaryRequest) GetDirectory() []byte {
-	if x != nil {
-		return x.Directory
+		return x.DirectoryVersion
 	}
 	return nil
 }
 
-func (x *SummaryRequest) GetName() []byte {
-	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-type SummaryReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      []*VersionSummary      `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SummaryReply) Reset() {
-	*x = SummaryReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SummaryReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SummaryReply) ProtoMessage() {}
-
-func (x *SummaryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SummaryReply.ProtoReflect.Descriptor instead.
-func (*SummaryReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SummaryReply) GetVersions() []*VersionSummary {
-	if x != nil {
-		return x.Versions
-	}
-	return nil
-}
-
-type VersionSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // encoded without its entries
-	IsNameUnused  bool                   `protobuf:"varint,3,opt,name=is_name_unused,json=isNameUnused,proto3" json:"is_name_unused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VersionSummary) Reset() {
-	*x = VersionSummary{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VersionSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VersionSummary) ProtoMessage() {}
-
-func (x *VersionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
-func (*VersionSummary) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *VersionSummary) GetVersion() []byte {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
-func (x *VersionSummary) GetRoot() []byte {
-	if x != nil {
-		return x.Root
-	}
-	return nil
-}
-
-func (x *VersionSummary) GetIsNameUnused() bool {
-	if x != nil {
-		return x.IsNameUnused
-	}
-	return false
-}
-
-// ContentionRequest asks a directory's batcher whether several peers are changing it.
+// ContentionRequest asks a directory's owner whether several peers are changing it.
 type ContentionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -684,7 +527,7 @@ type ContentionRequest struct {
 
 func (x *ContentionRequest) Reset() {
 	*x = ContentionRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +539,7 @@ func (x *ContentionRequest) String() string {
 func (*ContentionRequest) ProtoMessage() {}
 
 func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +552,7 @@ func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionRequest.ProtoReflect.Descriptor instead.
 func (*ContentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ContentionRequest) GetDirectory() []byte {
@@ -736,14 +579,14 @@ func (x *ContentionRequest) GetRequestSequence() uint64 {
 type ContentionReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsContended   bool                   `protobuf:"varint,1,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
-	IsAdvancing   bool                   `protobuf:"varint,2,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"` // the batcher has the named operation, and the directory's batches are finishing
+	IsAdvancing   bool                   `protobuf:"varint,2,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"` // the owner has the named operation, and the directory's batches are finishing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentionReply) Reset() {
 	*x = ContentionReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +598,7 @@ func (x *ContentionReply) String() string {
 func (*ContentionReply) ProtoMessage() {}
 
 func (x *ContentionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +611,7 @@ func (x *ContentionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionReply.ProtoReflect.Descriptor instead.
 func (*ContentionReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ContentionReply) GetIsContended() bool {
@@ -796,7 +639,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +651,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +664,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecallRequest) GetDirectory() []byte {
@@ -846,7 +689,7 @@ type RecallReply struct {
 
 func (x *RecallReply) Reset() {
 	*x = RecallReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +701,7 @@ func (x *RecallReply) String() string {
 func (*RecallReply) ProtoMessage() {}
 
 func (x *RecallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +714,7 @@ func (x *RecallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
 func (*RecallReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 type Node struct {
@@ -886,7 +729,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[11]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +741,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[11]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +754,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -994,7 +837,7 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x10change_unix_nano\x18\x03 \x01(\x03R\x0echangeUnixNano\"M\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
-	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xec\x01\n" +
+	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\x80\x02\n" +
 	"\x0eOperationReply\x12\x1d\n" +
 	"\n" +
 	"error_kind\x18\x01 \x01(\rR\terrorKind\x12\x1d\n" +
@@ -1002,18 +845,8 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"error_text\x18\x02 \x01(\tR\terrorText\x12*\n" +
 	"\x04node\x18\x03 \x01(\v2\x16.pumalo.namespace.NodeR\x04node\x12.\n" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
-	"\fis_contended\x18\x05 \x01(\bR\visContended\x12\x1d\n" +
-	"\n" +
-	"is_batcher\x18\x06 \x01(\bR\tisBatcher\"B\n" +
-	"\x0eSummaryRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"L\n" +
-	"\fSummaryReply\x12<\n" +
-	"\bversions\x18\x01 \x03(\v2 .pumalo.namespace.VersionSummaryR\bversions\"d\n" +
-	"\x0eVersionSummary\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\x12$\n" +
-	"\x0eis_name_unused\x18\x03 \x01(\bR\fisNameUnused\"\x85\x01\n" +
+	"\fis_contended\x18\x05 \x01(\bR\visContended\x12+\n" +
+	"\x11directory_version\x18\a \x01(\fR\x10directoryVersionJ\x04\b\x06\x10\a\"\x85\x01\n" +
 	"\x11ContentionRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12'\n" +
 	"\x0frequest_session\x18\x02 \x01(\fR\x0erequestSession\x12)\n" +
@@ -1044,36 +877,32 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),         // 1: pumalo.namespace.Operation
 	(*StoredRoot)(nil),        // 2: pumalo.namespace.StoredRoot
 	(*Base)(nil),              // 3: pumalo.namespace.Base
 	(*OperationReply)(nil),    // 4: pumalo.namespace.OperationReply
-	(*SummaryRequest)(nil),    // 5: pumalo.namespace.SummaryRequest
-	(*SummaryReply)(nil),      // 6: pumalo.namespace.SummaryReply
-	(*VersionSummary)(nil),    // 7: pumalo.namespace.VersionSummary
-	(*ContentionRequest)(nil), // 8: pumalo.namespace.ContentionRequest
-	(*ContentionReply)(nil),   // 9: pumalo.namespace.ContentionReply
-	(*RecallRequest)(nil),     // 10: pumalo.namespace.RecallRequest
-	(*RecallReply)(nil),       // 11: pumalo.namespace.RecallReply
-	(*Node)(nil),              // 12: pumalo.namespace.Node
+	(*ContentionRequest)(nil), // 5: pumalo.namespace.ContentionRequest
+	(*ContentionReply)(nil),   // 6: pumalo.namespace.ContentionReply
+	(*RecallRequest)(nil),     // 7: pumalo.namespace.RecallRequest
+	(*RecallReply)(nil),       // 8: pumalo.namespace.RecallReply
+	(*Node)(nil),              // 9: pumalo.namespace.Node
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
-	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
-	3,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
-	3,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	12, // 3: pumalo.namespace.Operation.known_nodes:type_name -> pumalo.namespace.Node
-	2,  // 4: pumalo.namespace.Operation.stored_roots:type_name -> pumalo.namespace.StoredRoot
-	12, // 5: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	12, // 6: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	7,  // 7: pumalo.namespace.SummaryReply.versions:type_name -> pumalo.namespace.VersionSummary
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	0, // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
+	3, // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
+	3, // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
+	9, // 3: pumalo.namespace.Operation.known_nodes:type_name -> pumalo.namespace.Node
+	2, // 4: pumalo.namespace.Operation.stored_roots:type_name -> pumalo.namespace.StoredRoot
+	9, // 5: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	9, // 6: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -1087,7 +916,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

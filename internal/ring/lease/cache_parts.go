@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	maxRequestInterval  = time.Second
 	// maxListedClasses keeps a read of ringpb.MaxQueryIdentities directories within the size of a request.
 	maxListedClasses = 32
+	// So does maxCheckedNames, for the names of the checks of one directory.
+	maxCheckedNames = 2
 	// maxPartAge is how long parts are used after their last grant, which keeps the version that they are read from recent.
 	maxPartAge = 10 * time.Second
 )
@@ -70,6 +73,11 @@ func (c *Cache) NewPartRequests(identities []id.Identity, reads []pointer.Partia
 	defer c.mutex.Unlock()
 	for _, read := range reads {
 		request, requestedCount := &ringpb.PartRequest{IdentityIndex: uint32(read.Position)}, 0
+		request.Checks = newNameChecks(&read)
+		if request.KnownIndex, request.DeclinesPointer = uint64(read.Known.Index), read.DeclinesLease; read.DeclinesLease {
+			requests = append(requests, request)
+			continue
+		}
 		if leased := c.findPartsLocked(identities[read.Position]); leased != nil && len(read.Classes) > 0 {
 			if c.clock()-leased.grantTime > maxRequestInterval {
 				leased.requestedCount = 0
@@ -87,6 +95,22 @@ func (c *Cache) NewPartRequests(identities []id.Identity, reads []pointer.Partia
 		requests = append(requests, request)
 	}
 	return requests
+}
+
+// newNameChecks returns none if the leader cannot confirm read by its names.
+func newNameChecks(read *pointer.PartialRead) []*ringpb.NameCheck {
+	if read.Known.Version.IsZero() || len(read.Names) != len(read.Classes) || len(read.Names) > maxCheckedNames {
+		return nil
+	}
+	checks := []*ringpb.NameCheck{{Version: slices.Clone(read.Known.Version[:])}}
+	for _, name := range read.Names {
+		if hash := ringpb.PackNameHashes([]pointer.NameHash{name.Hash}); name.Version.IsZero() {
+			checks[0].NameHashes = append(checks[0].NameHashes, hash...)
+		} else {
+			checks = append(checks, &ringpb.NameCheck{Version: name.Version[:], NameHashes: hash})
+		}
+	}
+	return checks
 }
 
 // addPartsLocked takes a grant that was made with granted as the pointer of directory.
@@ -107,7 +131,7 @@ func (c *Cache) addPartsLocked(read *Read, directory id.Identity, grant *ringpb.
 		c.parts[getPartPrefix(directory)] = leased
 	}
 	leased.classes.addSet(&classes)
-	leased.firstIndex, leased.grantTime = max(leased.firstIndex, granted.Index), read.sendTime
+	leased.firstIndex, leased.grantTime = max(leased.firstIndex, cmp.Or(id.CommitIndex(grant.UnchangedSinceIndex), granted.Index)), read.sendTime
 }
 
 // revokePartsLocked ignores a key that is not of a part.

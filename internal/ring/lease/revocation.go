@@ -193,7 +193,7 @@ func (t *Table) revoke(batch *ringpb.Batch) (blockedKeys []blockedKey, hasSwaps 
 		}
 		if state.batchCount++; changed.entryChange != nil {
 			state.entryChanges = append(state.entryChanges, changed.entryChange)
-			t.recordEntryChangeLocked(identity, changed.entryChange, hasRevokedPointer, now)
+			t.recordEntryChangeLocked(identity, changed.entryChange, len(batch.Transactions[index].Operations), hasRevokedPointer, now)
 		}
 		t.changing[identity] = state
 		if hasSwaps = true; len(state.revocations) > 0 {

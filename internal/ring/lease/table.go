@@ -118,13 +118,22 @@ func (t *Table) Grant(term uint64, request *ringpb.LeaseRequest, identities []id
 		holder.acknowledge(request.AppliedCount)
 	}
 	grant := &ringpb.LeaseGrant{Revocations: t.encodeRevocationsLocked(holder), IsRenewed: t.renewLocked(holder)}
+	var isDeclined map[uint32]bool
+	for _, parts := range request.Parts {
+		if parts.DeclinesPointer {
+			if isDeclined == nil {
+				isDeclined = map[uint32]bool{}
+			}
+			isDeclined[parts.IdentityIndex] = true
+		}
+	}
 	for index, identity := range identities {
-		if !t.addHolderLocked(identity, holder) {
+		if isDeclined[uint32(index)] || !t.addHolderLocked(identity, holder) {
 			grant.RefusedIndexes = append(grant.RefusedIndexes, uint32(index))
 		}
 	}
 	for _, parts := range request.Parts {
-		if _, isRefused := slices.BinarySearch(grant.RefusedIndexes, parts.IdentityIndex); isRefused {
+		if _, isRefused := slices.BinarySearch(grant.RefusedIndexes, parts.IdentityIndex); isRefused && (!parts.DeclinesPointer || len(parts.Checks) > 0) {
 			if granted := t.grantPartsLocked(identities[parts.IdentityIndex], parts, holder); granted != nil {
 				grant.Parts = append(grant.Parts, granted)
 			}

@@ -14,6 +14,10 @@ const (
 	// have revoked its pointer, that is not leased until the burst ends. One that nobody reads, as in a publish, has no effect.
 	minBusyRounds   = 4
 	maxBusyInterval = 125 * time.Millisecond
+	// A change that settles minBusyOperations of other peers starts a burst by itself, and the next may follow within maxBatchInterval.
+	// Otherwise hundreds of peers would get the pointer after one slow batch, and their revocations would make the next one slow.
+	minBusyOperations = 4
+	maxBatchInterval  = 750 * time.Millisecond
 	// No class is leased while a directory's changeRate.classCount exceeds maxChangedClasses: 500 to 1,000 names a second.
 	maxChangedClasses = 1000
 	// maxClassRevocations is how many classes are revoked from a holder, after its last request, before all of them are.
@@ -31,18 +35,25 @@ type partHolder struct {
 
 // changeRate describes the recent changes of a directory's entries.
 type changeRate struct {
-	lastTime   time.Time
+	lastTime time.Time
+	// burstEnd is when the burst ends, unless another change precedes that.
+	burstEnd   time.Time
 	roundCount int // the changes of this burst that have revoked the pointer
 	classCount int // halved by each Maintain
 }
 
-func (t *Table) recordEntryChangeLocked(directory id.Identity, change *ringpb.EntryChange, hasRevokedPointer bool, now time.Time) {
+func (t *Table) recordEntryChangeLocked(directory id.Identity, change *ringpb.EntryChange, operationCount int, hasRevokedPointer bool, now time.Time) {
 	rate := t.changeRates[directory]
-	if now.Sub(rate.lastTime) > maxBusyInterval {
+	if now.After(rate.burstEnd) {
 		rate.roundCount = 0
 	}
 	if hasRevokedPointer {
 		rate.roundCount++
+	}
+	if operationCount >= minBusyOperations {
+		rate.roundCount, rate.burstEnd = minBusyRounds, now.Add(maxBatchInterval)
+	} else if rate.burstEnd.Sub(now) < maxBusyInterval {
+		rate.burstEnd = now.Add(maxBusyInterval)
 	}
 	rate.lastTime, rate.classCount = now, rate.classCount+len(change.Classes)/ringpb.NameClassSize
 	t.changeRates[directory] = rate
@@ -50,7 +61,7 @@ func (t *Table) recordEntryChangeLocked(directory id.Identity, change *ringpb.En
 
 func (t *Table) isBusyLocked(directory id.Identity) bool {
 	rate := t.changeRates[directory]
-	return rate.roundCount >= minBusyRounds && time.Since(rate.lastTime) <= maxBusyInterval
+	return rate.roundCount >= minBusyRounds && !time.Now().After(rate.burstEnd)
 }
 
 // grantPartsLocked returns nil if it leases no part of directory.

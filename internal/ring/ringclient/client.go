@@ -75,6 +75,7 @@ type Client struct {
 	feed      feedSource
 	leases    *lease.Cache
 	relays    *relay.Client
+	owners    ownerCache
 
 	retries, leaderConfirmations, leasedReads, standbyReads prometheus.Counter
 	isUnavailable                                           prometheus.Gauge

@@ -183,6 +183,7 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 			s.commits[0].reservingAddress = target.address
 		}
 		s.client.observeHeader(response.Header)
+		s.client.owners.recordOwners(response.Owners...)
 	case errkind.Unavailable, errkind.Overloaded, errkind.Canceled, errkind.AccessDenied, errkind.TooLarge:
 		if !isRepetition {
 			s.withdrawRequest()

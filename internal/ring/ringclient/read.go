@@ -47,13 +47,16 @@ type readResult struct {
 	// A member with undecided transactions knows no current index, nor the pointers at undecidedIndexes.
 	hasUndecided     bool
 	undecidedIndexes []uint32
+	// partGrants are those of the whole request, in which pointers start at offset.
+	partGrants []*ringpb.PartGrant
+	offset     int
 }
 
 // getPart returns the result for the identities from start to end, whose undecidedIndexes stay those in the whole request.
 func (r readResult) getPart(start, end int) readResult {
 	first, _ := slices.BinarySearch(r.undecidedIndexes, uint32(start))
 	last, _ := slices.BinarySearch(r.undecidedIndexes, uint32(end))
-	r.pointers, r.undecidedIndexes = r.pointers[start:end:end], r.undecidedIndexes[first:last]
+	r.pointers, r.undecidedIndexes, r.offset = r.pointers[start:end:end], r.undecidedIndexes[first:last], start
 	return r
 }
 
@@ -64,6 +67,7 @@ func (c *Client) ReadLeased(ctx context.Context, identities []id.Identity) ([]po
 }
 
 // ReadParts is ReadLeased, except that the result for each of partialReads can be its Known pointer, with index zero.
+// Otherwise it sets their IsUnchanged.
 func (c *Client) ReadParts(ctx context.Context, identities []id.Identity, partialReads []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error) {
 	if pointers := c.leases.Get(identities, partialReads); pointers != nil {
 		c.leasedReads.Inc()
@@ -113,6 +117,11 @@ func (c *Client) readDecided(ctx context.Context, identities []id.Identity, part
 	}
 	if err != nil {
 		return nil, 0, err
+	}
+	for index := range partialReads {
+		partialReads[index].IsUnchanged = slices.ContainsFunc(result.partGrants, func(grant *ringpb.PartGrant) bool {
+			return int(grant.IdentityIndex) == result.offset+partialReads[index].Position && grant.UnchangedSinceIndex != 0
+		})
 	}
 	return append(result.pointers, remainder...), result.index, nil
 }
@@ -196,7 +205,8 @@ func (c *Client) sendRead(ctx context.Context, identities []byte, parts []*ringp
 		pointers, err = unpackAnswer(answer, len(identities)/ringpb.IdentitySize)
 	}
 	c.leases.EndRead(leaseRead, answer, identities, pointers)
-	return readResult{pointers, id.CommitIndex(answer.GetIndex()), answer.GetHasUndecided(), answer.GetUndecidedIndexes()}, err
+	c.owners.recordOwners(answer.GetOwners()...)
+	return readResult{pointers, id.CommitIndex(answer.GetIndex()), answer.GetHasUndecided(), answer.GetUndecidedIndexes(), answer.GetLease().GetParts(), 0}, err
 }
 
 func unpackAnswer(answer *ringpb.Answer, expectedCount int) ([]pointer.Pointer, error) {

@@ -31,6 +31,7 @@ var (
 
 	MethodCommitAfterReceipts = &rpc.Method{ID: 115, Name: "ring.CommitAfterReceipts", Callers: rpc.RolePeer, MaxRequestSize: MaxBatchSize}
 	MethodEndReservation      = &rpc.Method{ID: 116, Name: "ring.EndReservation", Callers: anyNode, Inline: true}
+	MethodClaimDirectory      = &rpc.Method{ID: 117, Name: "ring.ClaimDirectory", Callers: rpc.RolePeer, Inline: true}
 
 	MethodRead           = &rpc.Method{ID: 120, Name: "ring.Read", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
 	MethodReadAt         = &rpc.Method{ID: 121, Name: "ring.ReadAt", Callers: anyNode, MaxRequestSize: maxQuerySize}

@@ -44,6 +44,17 @@ func PackNameClasses(classes []pointer.NameClass) (packed []byte) {
 	return packed
 }
 
+// NameHashSize is the size of an element of a packed field of name hashes.
+const NameHashSize = 4
+
+// PackNameHashes encodes a packed field of name hashes.
+func PackNameHashes(hashes []pointer.NameHash) (packed []byte) {
+	for _, hash := range hashes {
+		packed = binary.BigEndian.AppendUint32(packed, uint32(hash))
+	}
+	return packed
+}
+
 // UnpackPointers decodes a packed field of pointers.
 func UnpackPointers(packed []byte) ([]pointer.Pointer, error) {
 	return unpackElements(packed, PointerSize, func(data []byte) pointer.Pointer {

@@ -1232,7 +1232,8 @@ func (x *Transaction) GetEntryChanges() []*EntryChange {
 type EntryChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Classes       []byte                 `protobuf:"bytes,2,opt,name=classes,proto3" json:"classes,omitempty"` // packed
+	Classes       []byte                 `protobuf:"bytes,2,opt,name=classes,proto3" json:"classes,omitempty"`                         // packed
+	NameHashes    []byte                 `protobuf:"bytes,3,opt,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"` // packed, one for each of classes; empty from an earlier release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,6 +1282,143 @@ func (x *EntryChange) GetClasses() []byte {
 	return nil
 }
 
+func (x *EntryChange) GetNameHashes() []byte {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
+// DirectoryClaim offers a peer as the owner of a directory; see pointer.DirectoryClaim. The answer is a DirectoryOwner.
+type DirectoryClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Load          float32                `protobuf:"fixed32,3,opt,name=load,proto3" json:"load,omitempty"`
+	IsRenewal     bool                   `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsSlow        bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryClaim) Reset() {
+	*x = DirectoryClaim{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryClaim) ProtoMessage() {}
+
+func (x *DirectoryClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryClaim.ProtoReflect.Descriptor instead.
+func (*DirectoryClaim) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DirectoryClaim) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *DirectoryClaim) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DirectoryClaim) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *DirectoryClaim) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *DirectoryClaim) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+// DirectoryOwner names the peer to which others send their changes of a directory.
+type DirectoryOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryOwner) Reset() {
+	*x = DirectoryOwner{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryOwner) ProtoMessage() {}
+
+func (x *DirectoryOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryOwner.ProtoReflect.Descriptor instead.
+func (*DirectoryOwner) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DirectoryOwner) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *DirectoryOwner) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Window is the set of sequence numbers that a client has not released: those in open, and all from next on.
 type Window struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,7 +1430,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1442,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1455,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -1353,7 +1491,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1503,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1516,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Batch) GetSession() []byte {
@@ -1463,7 +1601,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1613,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1626,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Priority) GetTicket() uint64 {
@@ -1528,7 +1666,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1678,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1691,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refusal) GetTransactionIndex() uint32 {
@@ -1625,7 +1763,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1775,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1788,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchResult) GetSequence() uint64 {
@@ -1687,16 +1825,17 @@ type CommitResponse struct {
 	Result     *BatchResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	IsReserved bool                   `protobuf:"varint,3,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"` // see Priority
 	// Instead of a result: the batch had no effect. For each transaction, a lease session that it waits for, or zero.
-	BlockingSessions           []uint32    `protobuf:"varint,4,rep,packed,name=blocking_sessions,json=blockingSessions,proto3" json:"blocking_sessions,omitempty"`
-	RequestIntervalNanoseconds int64       `protobuf:"varint,5,opt,name=request_interval_nanoseconds,json=requestIntervalNanoseconds,proto3" json:"request_interval_nanoseconds,omitempty"` // the least time between the client's batches; unless it is zero, the client uses no receipts
-	Lease                      *LeaseGrant `protobuf:"bytes,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	BlockingSessions           []uint32          `protobuf:"varint,4,rep,packed,name=blocking_sessions,json=blockingSessions,proto3" json:"blocking_sessions,omitempty"`
+	RequestIntervalNanoseconds int64             `protobuf:"varint,5,opt,name=request_interval_nanoseconds,json=requestIntervalNanoseconds,proto3" json:"request_interval_nanoseconds,omitempty"` // the least time between the client's batches; unless it is zero, the client uses no receipts
+	Lease                      *LeaseGrant       `protobuf:"bytes,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	Owners                     []*DirectoryOwner `protobuf:"bytes,20,rep,name=owners,proto3" json:"owners,omitempty"` // of the directories whose entries the batch changes
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1847,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1860,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitResponse) GetHeader() *Header {
@@ -1766,6 +1905,13 @@ func (x *CommitResponse) GetLease() *LeaseGrant {
 	return nil
 }
 
+func (x *CommitResponse) GetOwners() []*DirectoryOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
 // Query is the request of every read method. A member that has not applied minimum_index refuses it.
 type Query struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1786,7 +1932,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1944,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1957,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Query) GetMinimumIndex() uint64 {
@@ -1906,7 +2052,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2064,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2077,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Record) GetKey() []byte {
@@ -1998,13 +2144,14 @@ type Answer struct {
 	RestoredHistory  []byte                 `protobuf:"bytes,13,opt,name=restored_history,json=restoredHistory,proto3" json:"restored_history,omitempty"`           // packed; see pointer.Retained
 	PinnedCount      uint32                 `protobuf:"varint,14,opt,name=pinned_count,json=pinnedCount,proto3" json:"pinned_count,omitempty"`                      // the first of versions, which records pin
 	Lease            *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
+	Owners           []*DirectoryOwner      `protobuf:"bytes,20,rep,name=owners,proto3" json:"owners,omitempty"` // of the identities of a Read
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2163,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2176,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Answer) GetHeader() *Header {
@@ -2116,6 +2263,13 @@ func (x *Answer) GetLease() *LeaseGrant {
 	return nil
 }
 
+func (x *Answer) GetOwners() []*DirectoryOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
 // LeaseRequest renews a session, or starts one, and asks for leases on the identities of a read.
 type LeaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2131,7 +2285,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2297,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2310,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseRequest) GetToken() uint64 {
@@ -2203,17 +2357,20 @@ func (x *LeaseRequest) GetParts() []*PartRequest {
 
 // PartRequest asks for a lease on the permissions of a directory and on classes of its names, if its pointer is refused.
 type PartRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdentityIndex uint32                 `protobuf:"varint,1,opt,name=identity_index,json=identityIndex,proto3" json:"identity_index,omitempty"` // in the read
-	Classes       []byte                 `protobuf:"bytes,2,opt,name=classes,proto3" json:"classes,omitempty"`                                   // packed
-	HasAllClasses bool                   `protobuf:"varint,3,opt,name=has_all_classes,json=hasAllClasses,proto3" json:"has_all_classes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IdentityIndex   uint32                 `protobuf:"varint,1,opt,name=identity_index,json=identityIndex,proto3" json:"identity_index,omitempty"` // in the read
+	Classes         []byte                 `protobuf:"bytes,2,opt,name=classes,proto3" json:"classes,omitempty"`                                   // packed
+	HasAllClasses   bool                   `protobuf:"varint,3,opt,name=has_all_classes,json=hasAllClasses,proto3" json:"has_all_classes,omitempty"`
+	Checks          []*NameCheck           `protobuf:"bytes,4,rep,name=checks,proto3" json:"checks,omitempty"`                                           // the first is of the version that the reader has
+	KnownIndex      uint64                 `protobuf:"varint,5,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`                // the commit index of that version
+	DeclinesPointer bool                   `protobuf:"varint,6,opt,name=declines_pointer,json=declinesPointer,proto3" json:"declines_pointer,omitempty"` // the pointer is to be refused, because another peer is about to change it; without checks, so are all parts
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartRequest) Reset() {
 	*x = PartRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2382,7 @@ func (x *PartRequest) String() string {
 func (*PartRequest) ProtoMessage() {}
 
 func (x *PartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2395,7 @@ func (x *PartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
 func (*PartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartRequest) GetIdentityIndex() uint32 {
@@ -2262,18 +2419,93 @@ func (x *PartRequest) GetHasAllClasses() bool {
 	return false
 }
 
-// PartGrant leases the permissions of a directory, and classes of its names.
-type PartGrant struct {
+func (x *PartRequest) GetChecks() []*NameCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *PartRequest) GetKnownIndex() uint64 {
+	if x != nil {
+		return x.KnownIndex
+	}
+	return 0
+}
+
+func (x *PartRequest) GetDeclinesPointer() bool {
+	if x != nil {
+		return x.DeclinesPointer
+	}
+	return false
+}
+
+// NameCheck asks whether a directory's permissions, and its entries of some names, are still those of a committed version.
+type NameCheck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdentityIndex uint32                 `protobuf:"varint,1,opt,name=identity_index,json=identityIndex,proto3" json:"identity_index,omitempty"`
-	ClassBits     []byte                 `protobuf:"bytes,2,opt,name=class_bits,json=classBits,proto3" json:"class_bits,omitempty"` // one for each class, the lowest bit of a byte first; empty: none
+	Version       []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	NameHashes    []byte                 `protobuf:"bytes,2,opt,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"` // packed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *NameCheck) Reset() {
+	*x = NameCheck{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameCheck) ProtoMessage() {}
+
+func (x *NameCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameCheck.ProtoReflect.Descriptor instead.
+func (*NameCheck) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *NameCheck) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *NameCheck) GetNameHashes() []byte {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
+// PartGrant leases the permissions of a directory, and classes of its names.
+type PartGrant struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	IdentityIndex       uint32                 `protobuf:"varint,1,opt,name=identity_index,json=identityIndex,proto3" json:"identity_index,omitempty"`
+	ClassBits           []byte                 `protobuf:"bytes,2,opt,name=class_bits,json=classBits,proto3" json:"class_bits,omitempty"`                                  // one for each class, the lowest bit of a byte first; empty: none
+	UnchangedSinceIndex uint64                 `protobuf:"varint,3,opt,name=unchanged_since_index,json=unchangedSinceIndex,proto3" json:"unchanged_since_index,omitempty"` // the request's known_index if all its checks hold, and no class is granted
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
 func (x *PartGrant) Reset() {
 	*x = PartGrant{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2517,7 @@ func (x *PartGrant) String() string {
 func (*PartGrant) ProtoMessage() {}
 
 func (x *PartGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2530,7 @@ func (x *PartGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartGrant.ProtoReflect.Descriptor instead.
 func (*PartGrant) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PartGrant) GetIdentityIndex() uint32 {
@@ -2315,6 +2547,13 @@ func (x *PartGrant) GetClassBits() []byte {
 	return nil
 }
 
+func (x *PartGrant) GetUnchangedSinceIndex() uint64 {
+	if x != nil {
+		return x.UnchangedSinceIndex
+	}
+	return 0
+}
+
 // LeaseGrant leases every identity of a read except the refused ones.
 type LeaseGrant struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2329,7 +2568,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2580,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2593,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaseGrant) GetRevocations() *Revocations {
@@ -2406,7 +2645,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2657,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2670,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revocations) GetToken() uint64 {
@@ -2489,7 +2728,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2740,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2753,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberStatus) GetHeader() *Header {
@@ -2612,7 +2851,7 @@ type WitnessStatus struct {
 
 func (x *WitnessStatus) Reset() {
 	*x = WitnessStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2863,7 @@ func (x *WitnessStatus) String() string {
 func (*WitnessStatus) ProtoMessage() {}
 
 func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2876,7 @@ func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
 func (*WitnessStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessStatus) GetName() string {
@@ -2681,7 +2920,7 @@ type RaftEnvelope struct {
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2932,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2945,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RaftEnvelope) GetClusterId() uint64 {
@@ -2796,7 +3035,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3047,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3060,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -2860,7 +3099,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3111,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3124,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -2996,7 +3235,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3247,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3260,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{35}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3049,7 +3288,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3300,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3313,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -3109,7 +3348,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3360,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3373,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{37}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -3167,7 +3406,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3418,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3431,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{38}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -3213,7 +3452,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3464,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3477,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{39}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LogRequest) GetCheckpointId() uint64 {
@@ -3375,10 +3614,22 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vdirectories\x18\r \x01(\fR\vdirectories\x12+\n" +
 	"\x11source_identities\x18\x0e \x01(\fR\x10sourceIdentities\x121\n" +
 	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\x12=\n" +
-	"\rentry_changes\x18\x10 \x03(\v2\x18.pumalo.ring.EntryChangeR\fentryChanges\"E\n" +
+	"\rentry_changes\x18\x10 \x03(\v2\x18.pumalo.ring.EntryChangeR\fentryChanges\"f\n" +
 	"\vEntryChange\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
-	"\aclasses\x18\x02 \x01(\fR\aclasses\"0\n" +
+	"\aclasses\x18\x02 \x01(\fR\aclasses\x12\x1f\n" +
+	"\vname_hashes\x18\x03 \x01(\fR\n" +
+	"nameHashes\"\x94\x01\n" +
+	"\x0eDirectoryClaim\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\x02R\x04load\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12\x17\n" +
+	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\"H\n" +
+	"\x0eDirectoryOwner\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\"\xce\x03\n" +
@@ -3413,7 +3664,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tunix_nano\x18\x03 \x01(\x03R\bunixNano\x120\n" +
-	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\xae\x02\n" +
+	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\xe3\x02\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\x12\x1f\n" +
@@ -3421,7 +3672,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"isReserved\x12+\n" +
 	"\x11blocking_sessions\x18\x04 \x03(\rR\x10blockingSessions\x12@\n" +
 	"\x1crequest_interval_nanoseconds\x18\x05 \x01(\x03R\x1arequestIntervalNanoseconds\x12-\n" +
-	"\x05lease\x18\x06 \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\xe4\x02\n" +
+	"\x05lease\x18\x06 \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\x123\n" +
+	"\x06owners\x18\x14 \x03(\v2\x1b.pumalo.ring.DirectoryOwnerR\x06owners\"\xe4\x02\n" +
 	"\x05Query\x12#\n" +
 	"\rminimum_index\x18\x01 \x01(\x04R\fminimumIndex\x12'\n" +
 	"\x0frequires_leader\x18\x02 \x01(\bR\x0erequiresLeader\x12\x1e\n" +
@@ -3444,7 +3696,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xc2\x03\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xf7\x03\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -3460,22 +3712,32 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"identities\x12)\n" +
 	"\x10restored_history\x18\r \x01(\fR\x0frestoredHistory\x12!\n" +
 	"\fpinned_count\x18\x0e \x01(\rR\vpinnedCount\x12-\n" +
-	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\xce\x01\n" +
+	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\x123\n" +
+	"\x06owners\x18\x14 \x03(\v2\x1b.pumalo.ring.DirectoryOwnerR\x06owners\"\xce\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12%\n" +
 	"\x0esession_number\x18\x04 \x01(\rR\rsessionNumber\x12#\n" +
 	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\x12.\n" +
-	"\x05parts\x18\x06 \x03(\v2\x18.pumalo.ring.PartRequestR\x05parts\"v\n" +
+	"\x05parts\x18\x06 \x03(\v2\x18.pumalo.ring.PartRequestR\x05parts\"\xf2\x01\n" +
 	"\vPartRequest\x12%\n" +
 	"\x0eidentity_index\x18\x01 \x01(\rR\ridentityIndex\x12\x18\n" +
 	"\aclasses\x18\x02 \x01(\fR\aclasses\x12&\n" +
-	"\x0fhas_all_classes\x18\x03 \x01(\bR\rhasAllClasses\"Q\n" +
+	"\x0fhas_all_classes\x18\x03 \x01(\bR\rhasAllClasses\x12.\n" +
+	"\x06checks\x18\x04 \x03(\v2\x16.pumalo.ring.NameCheckR\x06checks\x12\x1f\n" +
+	"\vknown_index\x18\x05 \x01(\x04R\n" +
+	"knownIndex\x12)\n" +
+	"\x10declines_pointer\x18\x06 \x01(\bR\x0fdeclinesPointer\"F\n" +
+	"\tNameCheck\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\fR\aversion\x12\x1f\n" +
+	"\vname_hashes\x18\x02 \x01(\fR\n" +
+	"nameHashes\"\x85\x01\n" +
 	"\tPartGrant\x12%\n" +
 	"\x0eidentity_index\x18\x01 \x01(\rR\ridentityIndex\x12\x1d\n" +
 	"\n" +
-	"class_bits\x18\x02 \x01(\fR\tclassBits\"\xea\x01\n" +
+	"class_bits\x18\x02 \x01(\fR\tclassBits\x122\n" +
+	"\x15unchanged_since_index\x18\x03 \x01(\x04R\x13unchangedSinceIndex\"\xea\x01\n" +
 	"\n" +
 	"LeaseGrant\x12:\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x18.pumalo.ring.RevocationsR\vrevocations\x12'\n" +
@@ -3588,7 +3850,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -3606,30 +3868,33 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Operation)(nil),      // 13: pumalo.ring.Operation
 	(*Transaction)(nil),    // 14: pumalo.ring.Transaction
 	(*EntryChange)(nil),    // 15: pumalo.ring.EntryChange
-	(*Window)(nil),         // 16: pumalo.ring.Window
-	(*Batch)(nil),          // 17: pumalo.ring.Batch
-	(*Priority)(nil),       // 18: pumalo.ring.Priority
-	(*Refusal)(nil),        // 19: pumalo.ring.Refusal
-	(*BatchResult)(nil),    // 20: pumalo.ring.BatchResult
-	(*CommitResponse)(nil), // 21: pumalo.ring.CommitResponse
-	(*Query)(nil),          // 22: pumalo.ring.Query
-	(*Record)(nil),         // 23: pumalo.ring.Record
-	(*Answer)(nil),         // 24: pumalo.ring.Answer
-	(*LeaseRequest)(nil),   // 25: pumalo.ring.LeaseRequest
-	(*PartRequest)(nil),    // 26: pumalo.ring.PartRequest
-	(*PartGrant)(nil),      // 27: pumalo.ring.PartGrant
-	(*LeaseGrant)(nil),     // 28: pumalo.ring.LeaseGrant
-	(*Revocations)(nil),    // 29: pumalo.ring.Revocations
-	(*MemberStatus)(nil),   // 30: pumalo.ring.MemberStatus
-	(*WitnessStatus)(nil),  // 31: pumalo.ring.WitnessStatus
-	(*RaftEnvelope)(nil),   // 32: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 33: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 34: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 35: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 36: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 37: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 38: pumalo.ring.Chunk
-	(*LogRequest)(nil),     // 39: pumalo.ring.LogRequest
+	(*DirectoryClaim)(nil), // 16: pumalo.ring.DirectoryClaim
+	(*DirectoryOwner)(nil), // 17: pumalo.ring.DirectoryOwner
+	(*Window)(nil),         // 18: pumalo.ring.Window
+	(*Batch)(nil),          // 19: pumalo.ring.Batch
+	(*Priority)(nil),       // 20: pumalo.ring.Priority
+	(*Refusal)(nil),        // 21: pumalo.ring.Refusal
+	(*BatchResult)(nil),    // 22: pumalo.ring.BatchResult
+	(*CommitResponse)(nil), // 23: pumalo.ring.CommitResponse
+	(*Query)(nil),          // 24: pumalo.ring.Query
+	(*Record)(nil),         // 25: pumalo.ring.Record
+	(*Answer)(nil),         // 26: pumalo.ring.Answer
+	(*LeaseRequest)(nil),   // 27: pumalo.ring.LeaseRequest
+	(*PartRequest)(nil),    // 28: pumalo.ring.PartRequest
+	(*NameCheck)(nil),      // 29: pumalo.ring.NameCheck
+	(*PartGrant)(nil),      // 30: pumalo.ring.PartGrant
+	(*LeaseGrant)(nil),     // 31: pumalo.ring.LeaseGrant
+	(*Revocations)(nil),    // 32: pumalo.ring.Revocations
+	(*MemberStatus)(nil),   // 33: pumalo.ring.MemberStatus
+	(*WitnessStatus)(nil),  // 34: pumalo.ring.WitnessStatus
+	(*RaftEnvelope)(nil),   // 35: pumalo.ring.RaftEnvelope
+	(*PollRequest)(nil),    // 36: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 37: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 38: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 39: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 40: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 41: pumalo.ring.Chunk
+	(*LogRequest)(nil),     // 42: pumalo.ring.LogRequest
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
@@ -3641,33 +3906,36 @@ var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	12, // 6: pumalo.ring.Transaction.record_writes:type_name -> pumalo.ring.RecordWrite
 	13, // 7: pumalo.ring.Transaction.operations:type_name -> pumalo.ring.Operation
 	15, // 8: pumalo.ring.Transaction.entry_changes:type_name -> pumalo.ring.EntryChange
-	16, // 9: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
-	16, // 10: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
+	18, // 9: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
+	18, // 10: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
 	14, // 11: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
-	18, // 12: pumalo.ring.Batch.priority:type_name -> pumalo.ring.Priority
-	25, // 13: pumalo.ring.Batch.lease:type_name -> pumalo.ring.LeaseRequest
+	20, // 12: pumalo.ring.Batch.priority:type_name -> pumalo.ring.Priority
+	27, // 13: pumalo.ring.Batch.lease:type_name -> pumalo.ring.LeaseRequest
 	13, // 14: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
-	19, // 15: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
+	21, // 15: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
 	1,  // 16: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
-	20, // 17: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	28, // 18: pumalo.ring.CommitResponse.lease:type_name -> pumalo.ring.LeaseGrant
-	25, // 19: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
-	1,  // 20: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	23, // 21: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	28, // 22: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
-	26, // 23: pumalo.ring.LeaseRequest.parts:type_name -> pumalo.ring.PartRequest
-	29, // 24: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
-	27, // 25: pumalo.ring.LeaseGrant.parts:type_name -> pumalo.ring.PartGrant
-	1,  // 26: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 27: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	31, // 28: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
-	3,  // 29: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	35, // 30: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 17: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
+	31, // 18: pumalo.ring.CommitResponse.lease:type_name -> pumalo.ring.LeaseGrant
+	17, // 19: pumalo.ring.CommitResponse.owners:type_name -> pumalo.ring.DirectoryOwner
+	27, // 20: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 21: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	25, // 22: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	31, // 23: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	17, // 24: pumalo.ring.Answer.owners:type_name -> pumalo.ring.DirectoryOwner
+	28, // 25: pumalo.ring.LeaseRequest.parts:type_name -> pumalo.ring.PartRequest
+	29, // 26: pumalo.ring.PartRequest.checks:type_name -> pumalo.ring.NameCheck
+	32, // 27: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	30, // 28: pumalo.ring.LeaseGrant.parts:type_name -> pumalo.ring.PartGrant
+	1,  // 29: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 30: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	34, // 31: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
+	3,  // 32: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	38, // 33: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -3681,7 +3949,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ func EncodeTransaction(transaction *pointer.Transaction) *Transaction {
 		encoded.Swaps = append(append(append(encoded.Swaps, swap.Identity[:]...), swap.Expected[:]...), swap.New[:]...)
 	}
 	for _, change := range transaction.EntryChanges {
-		encoded.EntryChanges = append(encoded.EntryChanges, &EntryChange{Directory: change.Directory[:], Classes: PackNameClasses(change.Classes)})
+		encoded.EntryChanges = append(encoded.EntryChanges, &EntryChange{Directory: change.Directory[:], Classes: PackNameClasses(change.Classes), NameHashes: PackNameHashes(change.NameHashes)})
 	}
 	for _, condition := range transaction.Conditions {
 		encoded.Conditions = append(append(encoded.Conditions, condition.Identity[:]...), condition.Expected[:]...)

@@ -16,9 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
-	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -42,11 +40,11 @@ func (r *observedRing) Commit(ctx context.Context, transaction *pointer.Transact
 	return commit, err
 }
 
-// busyDirectory is a directory that its batcher and all origins but the last have marked as contended.
+// busyDirectory is a directory that its owner and all origins but the last have marked as contended.
 type busyDirectory struct {
 	identity    id.Identity
-	batcher     *namespace.Namespace
-	batcherRing *observedRing
+	owner       *namespace.Namespace
+	ownerRing   *observedRing
 	origins     []*namespace.Namespace
 	originRings []*observedRing
 }
@@ -55,27 +53,36 @@ func runInBusyDirectory(t *testing.T, test func(*testing.T, *namespacetest.Clust
 	runOnCluster(t, 8, func(t *testing.T, cluster *namespacetest.Cluster) {
 		d := &busyDirectory{identity: createNode(t, cluster.Namespaces[0], "frames", newDirectory).Identity}
 		loadLocations(t, cluster)
-		root, err := cluster.Peers[0].Overlay.FindRoot(t.Context(), overlay.HashID(d.identity[:]))
-		require.NoError(t, err)
-		batcherIndex := slices.IndexFunc(cluster.Peers, func(peer *replicationtest.Peer) bool { return peer.Name == root.Name })
-		for index, peer := range cluster.Namespaces {
-			ring := &observedRing{Ring: peer.Tree.Ring}
-			if peer.Tree.Ring = ring; index == batcherIndex {
-				d.batcher, d.batcherRing = peer, ring
-			} else {
-				d.origins, d.originRings = append(d.origins, peer), append(d.originRings, ring)
-			}
+		var rings []*observedRing
+		for _, peer := range cluster.Namespaces {
+			rings = append(rings, &observedRing{Ring: peer.Tree.Ring})
+			peer.Tree.Ring = rings[len(rings)-1]
 		}
-		writers := d.origins[:len(d.origins)-1]
+		writers := cluster.Namespaces[:len(cluster.Namespaces)-1]
 		for round := 0; slices.ContainsFunc(writers, func(peer *namespace.Namespace) bool { return !peer.IsContended(d.identity) }) || round < 10; round++ {
 			d.createOnEach(t, writers, fmt.Sprint("round", round))
 		}
-		for _, ring := range append(slices.Clone(d.originRings), d.batcherRing) {
+		ownerAddress := getOwner(t, writers[0], d.identity)
+		for index, peer := range cluster.Namespaces {
+			if peer.Transport.Address() == ownerAddress {
+				d.owner, d.ownerRing = peer, rings[index]
+			} else {
+				d.origins, d.originRings = append(d.origins, peer), append(d.originRings, rings[index])
+			}
+		}
+		for _, ring := range append(slices.Clone(d.originRings), d.ownerRing) {
 			ring.commitCount.Store(0)
 			ring.failureCount.Store(0)
 		}
 		test(t, cluster, d)
 	})
+}
+
+// getOwner makes a read, whose answer names the owner of directory.
+func getOwner(t *testing.T, peer *namespace.Namespace, directory id.Identity) string {
+	_, _, err := peer.Tree.Ring.Read(t.Context(), []id.Identity{directory})
+	assert.NoError(t, err)
+	return peer.Tree.Ring.GetOwner(directory)
 }
 
 func (d *busyDirectory) getEntry(name string) namespace.Entry {
@@ -101,28 +108,77 @@ func (d *busyDirectory) createAndSave(t *testing.T, peer *namespace.Namespace, n
 	return file
 }
 
-func TestManyOperationsWaitForASlowBatcher(t *testing.T) {
+// Each owner is slow, so replacing it gains nothing, and competing with it would be slower still.
+func TestOriginsDoNotCompeteWhileEveryCommitIsSlow(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
-		d.batcherRing.delay.Store(int64(2 * time.Second))
-		d.createOnEach(t, slices.Repeat(d.origins[:5], 6), "late")
-		for _, ring := range d.originRings {
-			require.Zero(t, ring.commitCount.Load())
+		rings := append(slices.Clone(d.originRings), d.ownerRing)
+		for _, ring := range rings {
+			ring.delay.Store(int64(700 * time.Millisecond))
 		}
+		const roundCount = 40
+		var writers sync.WaitGroup
+		for index, origin := range slices.Repeat(d.origins[:5], 6) {
+			writers.Go(func() {
+				for round := range roundCount {
+					d.createOnEach(t, []*namespace.Namespace{origin}, fmt.Sprint("late", index, ".", round))
+				}
+			})
+		}
+		writers.Wait()
+		failureCount := int64(0)
+		for _, ring := range rings {
+			failureCount += ring.failureCount.Load()
+		}
+		require.Less(t, failureCount, int64(5*roundCount), "each of about 12 changes of the owner costs about 5, and competing origins would add more in each round")
 	})
 }
 
-func TestSingleOperationLeavesASlowBatcher(t *testing.T) {
+func TestManyWritersReplaceASlowOwner(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
-		d.batcherRing.delay.Store(int64(2 * time.Second))
+		d.ownerRing.delay.Store(int64(2500 * time.Millisecond))
+		startTime := time.Now()
+		d.createOnEach(t, slices.Repeat(d.origins[:5], 8), "late")
+		require.Less(t, time.Since(startTime), time.Second, "on the fake clock")
+	})
+}
+
+func TestLeastLoadedOriginReplacesASilentOwner(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
+		for index, origin := range d.origins {
+			origin.GetLoad = func() float32 { return float32((index + 2) % 5) }
+		}
+		time.Sleep(2 * pointer.OwnerTimeout) // The leader forgets the earlier claims.
+		cluster.Peers[slices.Index(cluster.Namespaces, d.owner)].Endpoint.SetDelay(time.Hour)
+		startTime := time.Now()
+		d.createOnEach(t, slices.Repeat(d.origins[:5], 8), "late")
+		require.Less(t, time.Since(startTime), 3*time.Second, "on the fake clock, with waits for the former owner's leases and blocks")
+		require.Equal(t, d.origins[3].Transport.Address(), getOwner(t, d.origins[0], d.identity))
+	})
+}
+
+func TestLastWriterCommitsByItself(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
+		for index := range 60 {
+			d.createOnEach(t, d.origins[:1], fmt.Sprint("alone", index))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Empty(t, getOwner(t, d.origins[0], d.identity))
+		require.NotZero(t, d.originRings[0].commitCount.Load())
+	})
+}
+
+func TestSingleOperationLeavesASlowOwner(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
+		d.ownerRing.delay.Store(int64(2 * time.Second))
 		startTime := time.Now()
 		d.createOnEach(t, d.origins[:1], "late")
 		require.Less(t, time.Since(startTime), 2*time.Second, "on the fake clock")
 	})
 }
 
-func TestOriginsLeaveAStalledBatcher(t *testing.T) {
+func TestOriginsLeaveAStalledOwner(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
-		d.batcherRing.delay.Store(int64(time.Hour))
+		d.ownerRing.delay.Store(int64(time.Hour))
 		startTime := time.Now()
 		d.createOnEach(t, slices.Repeat(d.origins[:1], 30), "late")
 		require.Less(t, time.Since(startTime), 5*time.Second, "on the fake clock")
@@ -130,7 +186,7 @@ func TestOriginsLeaveAStalledBatcher(t *testing.T) {
 	})
 }
 
-func TestArrivingPeerGoesToTheBatcherWithoutCompeting(t *testing.T) {
+func TestArrivingPeerGoesToTheOwnerWithoutCompeting(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		last := len(d.origins) - 1
 		resolveNode(t, d.origins[last], "frames")
@@ -139,13 +195,13 @@ func TestArrivingPeerGoesToTheBatcherWithoutCompeting(t *testing.T) {
 	})
 }
 
-func TestBatcherCommitsTheRootThatItsOriginStored(t *testing.T) {
+func TestOwnerCommitsTheRootThatItsOriginStored(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
 		origin, source := d.origins[0], d.getEntry("frame.tmp")
 		source.Base = namespace.GetBase(d.createAndSave(t, origin, source.Name))
 		_, err := origin.Rename(t.Context(), superuser, source, d.getEntry("frame"), namespace.RenameReplace)
 		require.NoError(t, err)
-		require.Zero(t, d.batcherRing.failureCount.Load(), "the batcher knew of the save")
+		require.Zero(t, d.ownerRing.failureCount.Load(), "the owner knew of the save")
 
 		source = d.getEntry("empty.tmp") // An origin stores no root that repeats inline content.
 		empty, err := origin.Create(t.Context(), superuser, source, newFile)
@@ -156,17 +212,17 @@ func TestBatcherCommitsTheRootThatItsOriginStored(t *testing.T) {
 		require.GreaterOrEqual(t, countCopies(cluster, outcome.Node.Pointer.Version), 3)
 		file, directory := resolveNode(t, d.origins[1], "frames/empty"), resolveNode(t, d.origins[1], "frames")
 		require.Equal(t, outcome.Node.Pointer.Version, file.Pointer.Version)
-		require.True(t, file.Root.ChangeTime.Before(directory.Root.ModifyTime), "the origin drafted the file before the batcher drafted the directory")
+		require.True(t, file.Root.ChangeTime.Before(directory.Root.ModifyTime), "the origin drafted the file before the owner drafted the directory")
 	})
 }
 
-func TestBatcherRefreshesAHintThatTheBaseContradicts(t *testing.T) {
+func TestOwnerRefreshesAHintThatTheBaseContradicts(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		source := d.getEntry("frame.tmp")
 		source.Base = namespace.GetBase(d.createAndSave(t, d.origins[0], source.Name))
 		_, err := d.origins[1].Rename(t.Context(), superuser, source, d.getEntry("frame"), namespace.RenameReplace) // It has not seen the file.
 		require.NoError(t, err)
-		require.Zero(t, d.batcherRing.failureCount.Load())
+		require.Zero(t, d.ownerRing.failureCount.Load())
 	})
 }
 

@@ -1,0 +1,19 @@
+package pointer
+
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// OwnerTimeout is how long the leader names a directory's owner after that peer's last renewal.
+const OwnerTimeout = 500 * time.Millisecond
+
+// DirectoryClaim offers this peer as the owner of a directory: the peer to which others send their changes of it.
+type DirectoryClaim struct {
+	Directory id.Identity
+	// Load is the number of runnable threads for each core. The leader prefers the lowest.
+	Load float32
+	// IsRenewal states that this peer is committing others' changes, and IsSlow that they wait long.
+	IsRenewal, IsSlow bool
+}
