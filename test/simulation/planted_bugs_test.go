@@ -79,6 +79,21 @@ var partialLeaseBugs = []plantedBug{
 	}},
 }
 
+var directoryOwnerBugs = []plantedBug{
+	{"applying a forwarded operation twice", []patch{
+		{"internal/namespace/batch.go", "hasID && !pending.needsRecall()", "hasID && false"},
+	}},
+	{"confirming a name that has changed", []patch{
+		{"internal/ring/namechange/table.go", "nameHash)] > first.step", "nameHash)] > first.step+2"},
+	}},
+	{"confirming names across a change of permissions", []patch{
+		{"internal/ring/namechange/table.go", "first.firstStep != last.firstStep", "last.step == 0"},
+	}},
+	{"dropping the changes that were logged during a merge", []patch{
+		{"internal/version/directory_merge.go", "return items[index].getEntry() == merge.entries[index]", "return true"},
+	}},
+}
+
 var shutdownBugs = []plantedBug{
 	{"accepting a seal that was spent", []patch{
 		{"internal/ring/seal/keeper.go", "return hasAnswered && !k.registrars[r.Name].hasMismatched", "return hasAnswered"},
@@ -131,6 +146,7 @@ func TestPlantedBugs(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, "")
 	runPlantedBugs(t, corruptionBugs, "corrupt-peers")
 	runPlantedBugs(t, partialLeaseBugs, "busy-directory")
+	runPlantedBugs(t, directoryOwnerBugs, "directory-owner")
 	runPlantedBugs(t, shutdownBugs, "shutdown")
 	runPlantedBugs(t, crowdBugs, "crowd")
 	for scenarioName, bugs := range archiveBugs {

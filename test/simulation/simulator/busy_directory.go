@@ -34,6 +34,10 @@ type busyDirectory struct {
 	group uint32
 	// clients are the peers that use only this directory, without a pause, during checkBusyDirectory.
 	clients []string
+	// hasOwner is set during checkDirectoryOwner, whose clients save frames while there are fewer than frameLimit.
+	hasOwner   bool
+	frames     []savedFrame
+	frameLimit int
 }
 
 var busyOperations = []clientOperation{
@@ -48,33 +52,38 @@ func (w *workload) checkBusyDirectory() {
 		w.busy.clients = append(w.busy.clients, m.name)
 	}
 	defer func() { w.busy.clients = nil }()
-	disturb := func(victims []*machine) {
-		switch victim := drawElement(victims); rand.N(3) {
-		case 0:
-			victim.setPaused(true)
-			defer victim.setPaused(false)
-		case 1:
-			defer w.separateMachines([]*machine{victim}, drawElement([][]*machine{w.machines, w.listMachines(rpc.RoleRing)}))()
-		default:
-			victim.killProcess()
-			defer victim.startProcess()
-		}
-		time.Sleep(drawDuration(50*time.Millisecond, 2*time.Second))
-	}
 	for range 4 {
 		time.Sleep(drawDuration(time.Second, 2*time.Second))
 		if w.leader != nil && drawBoolean(0.5) {
-			disturb([]*machine{w.leader})
+			w.disturbMachine(w.leader)
 		} else {
-			disturb(peers)
+			w.disturbMachine(drawElement(peers))
 		}
 	}
 	w.checkHistory()
 }
 
+// disturbMachine pauses, cuts off or kills victim for up to 2 s.
+func (w *workload) disturbMachine(victim *machine) {
+	switch rand.N(3) {
+	case 0:
+		victim.setPaused(true)
+		defer victim.setPaused(false)
+	case 1:
+		defer w.separateMachines([]*machine{victim}, drawElement([][]*machine{w.machines, w.listMachines(rpc.RoleRing)}))()
+	default:
+		victim.killProcess()
+		defer victim.startProcess()
+	}
+	time.Sleep(drawDuration(50*time.Millisecond, 2*time.Second))
+}
+
 // drawBusyOperation makes the first two clients writers too, so that a directory has one writer at some times and several at others.
 func (w *workload) drawBusyOperation(p *peer) (operation clientOperation, isClient bool) {
 	index := slices.Index(w.busy.clients, p.name)
+	if w.busy.hasOwner {
+		return drawElement(ownerOperations), index >= 0
+	}
 	if index >= 2 {
 		return busyOperations[1], true
 	}
@@ -83,6 +92,9 @@ func (w *workload) drawBusyOperation(p *peer) (operation clientOperation, isClie
 
 func (p *peer) readParts(ctx context.Context, identities []id.Identity, reads []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error) {
 	pointers, index, err := p.ring.ReadParts(ctx, identities, reads)
+	if slices.ContainsFunc(reads, func(read pointer.PartialRead) bool { return read.IsUnchanged }) {
+		trace.counts["reads confirmed by name"]++
+	}
 	if err == nil && index == 0 {
 		trace.counts["leased reads"]++
 		if p.ring.NeedsLease(identities[reads[len(reads)-1].Position]) {

@@ -17,6 +17,7 @@ var scenarios = map[string]func(*workload){
 	"lost-majority":       (*workload).checkLostMajority,
 	"crowd":               (*workload).checkCrowd,
 	"busy-directory":      (*workload).checkBusyDirectory,
+	"directory-owner":     (*workload).checkDirectoryOwner,
 	"power-loss":          (*workload).cutAllPower,
 	"shutdown":            (*workload).checkOrderlyShutdown,
 	"destroyed-copies":    (*workload).checkDestroyedCopies,
