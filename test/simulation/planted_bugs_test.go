@@ -71,7 +71,7 @@ var partialLeaseBugs = []plantedBug{
 		{"internal/ring/lease/table_parts.go", "granted.remove(class)", "_ = class"},
 	}},
 	{"keeping the parts of a directory whose permissions change", []patch{
-		{"internal/tree/parts.go", "root.Content, root.LinkCount = version.Content{}, 0", "$0; root.GID = 0"},
+		{"internal/tree/parts.go", "root.Sequence, root.ContentSequence, root.Parent, root.Replaced = 0, 0, id.Version{}, id.Version{}", "$0; root.GID = 0"},
 	}},
 	{"keeping the parts of a directory across a failover", []patch{
 		{"internal/ring/lease/cache.go", "c.endedHoldExpiry, c.parts = c.sessionHoldExpiry, map[partPrefix]*partEntry{}",
