@@ -25,6 +25,8 @@ const (
 	FormatLevelLinks = 3
 	// FormatLevelChangeFeed allows the change feed's rows in the ring's state, and messages in the roots of versions.
 	FormatLevelChangeFeed = 4
+	// FormatLevelIndirectCopies lets a writer have one holder pass a large block on to the others.
+	FormatLevelIndirectCopies = 4
 	// FormatLevelDirectoryLogs lets the root of a directory carry a log of recent changes.
 	FormatLevelDirectoryLogs = 4
 

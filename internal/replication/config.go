@@ -42,6 +42,9 @@ type Config struct {
 	// that it always is.
 	ReadRootVersion func(context.Context) (id.Version, error)
 
+	// AllowsIndirectCopies reports whether every peer can take a new block from another of its holders. Nil means true.
+	AllowsIndirectCopies func() bool
+
 	FS        vfs.FS // nil: the operating system's
 	Directory string // for the bucket states
 	// TemporaryDirectory, which may be empty, is on the operating system's disk and takes the local copies of large uploads.
@@ -72,6 +75,9 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	if c.AllowsIndirectCopies == nil {
+		c.AllowsIndirectCopies = func() bool { return true }
+	}
 	if c.CheckRing == nil {
 		c.CheckRing = func(context.Context) error { return nil }
 	}

@@ -31,6 +31,8 @@ type Peer struct {
 	overlay.Contact
 	Encoded                   *replicationpb.Contact
 	ReadBackoff, WriteBackoff Backoff
+	// SourceBackoff follows indirect copies that have failed with this peer as their source.
+	SourceBackoff Backoff
 	// PendingReadCount is the number of this node's requests for blocks that the peer has not answered.
 	PendingReadCount atomic.Int32
 	// ReadLatency is the mean time in which it answers a small one, or zero if it has answered none.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -47,6 +48,10 @@ type StoreOptions struct {
 	OnDelivery func()
 	// RequiresMember makes a target that would be a substitute store nothing.
 	RequiresMember bool
+	// Source, unless it is nil, makes the store indirect. Its blocks then have no Data, and its target is another peer.
+	Source *peers.Peer
+	// IsSource makes the target the Source of further stores of the blocks.
+	IsSource bool
 }
 
 // bypassStoreMethod is replicationpb.StoreMethod on the connection for small messages.
@@ -75,6 +80,10 @@ type Service struct {
 	substituteWrites, declinedWrites prometheus.Counter
 	// demandedToken is the token that the last refusal required.
 	demandedToken atomic.Uint32
+
+	incoming           incomingBlocks
+	indirectStoreSlots *semaphore.Weighted
+	forwardedBytes     prometheus.Counter
 }
 
 // New returns a Service that answers requests on config.Transport.
@@ -85,6 +94,10 @@ func New(config Config) *Service {
 		Name: "declined_writes_total", Help: "Writes declined because their sender took this peer for a member of their bucket.",
 	})}
 	rpc.Handle(config.Transport, replicationpb.StoreMethod, s.handleStore)
+	s.incoming.byHash, s.indirectStoreSlots = map[id.Hash]*incomingBlock{}, semaphore.NewWeighted(maxIndirectStoreCount)
+	s.forwardedBytes = config.Metrics.NewCounter(prometheus.CounterOpts{Name: "forwarded_bytes_total", Help: "Bytes of new blocks that this peer passed on to their other holders."})
+	rpc.Handle(config.Transport, replicationpb.StoreIndirectlyMethod, s.handleIndirectStore)
+	rpc.Handle(config.Transport, replicationpb.GetIncomingMethod, s.handleGetIncoming)
 	rpc.Handle(config.Transport, replicationpb.ConfirmMethod, s.handleConfirm)
 	return s
 }
@@ -123,7 +136,9 @@ func (s *Service) StoreWithOptions(target *peers.Peer, blocks []blockstore.Block
 	request := encodeStoreRequest(target, blocks)
 	request.Receipts, request.PurgeToken, request.RequiresMember = receiptRequests, token.Encode(), options.RequiresMember
 	method := replicationpb.StoreMethod
-	if s.Peers.IsBacklogged(target) && request.SizeVT() <= maxBypassBytes {
+	if request.IsSource = options.IsSource; options.Source != nil {
+		method, request.Source = replicationpb.StoreIndirectlyMethod, options.Source.Encoded
+	} else if s.Peers.IsBacklogged(target) && request.SizeVT() <= maxBypassBytes {
 		method = bypassStoreMethod
 	}
 	var response replicationpb.StoreResponse
@@ -164,6 +179,9 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 	blocks, err := s.decodeStoreRequest(request)
 	if err != nil {
 		return nil, err
+	}
+	if request.IsSource {
+		defer s.incoming.offerBlocks(blocks)()
 	}
 	response := &replicationpb.StoreResponse{IsAlwaysOn: s.Peers.Self.IsAlwaysOn.Load()}
 	if request.RequiresMember && !s.isMemberForAll(blocks) {

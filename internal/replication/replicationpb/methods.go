@@ -39,6 +39,9 @@ var (
 	FindGarbageMethod = &rpc.Method{ID: 310, Name: "replication.FindGarbage", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
 	// SwarmMethod is one-way. It is a bulk method so that it opens the connection of the fetches that follow it.
 	SwarmMethod = &rpc.Method{ID: 311, Name: "replication.Swarm", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10, Bulk: true, Inline: true}
+	// StoreIndirectlyMethod is StoreMethod, except that the target gets the data from a source by GetIncomingMethod.
+	StoreIndirectlyMethod = &rpc.Method{ID: 320, Name: "replication.StoreIndirectly", Callers: rpc.RolePeer, Bulk: true}
+	GetIncomingMethod     = &rpc.Method{ID: 321, Name: "replication.GetIncoming", Callers: rpc.RolePeer, Bulk: true}
 )
 
 // EncodeHashes concatenates hashes.

@@ -208,6 +208,8 @@ type StoreRequest struct {
 	Receipts       []*ReceiptRequest      `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`                                    // sent once every block is synced
 	PurgeToken     *uint32                `protobuf:"varint,4,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`       // see package purgefence
 	RequiresMember bool                   `protobuf:"varint,5,opt,name=requires_member,json=requiresMember,proto3" json:"requires_member,omitempty"` // a target that would be a substitute declines; earlier releases ignore it
+	Source         *Contact               `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`                                       // of replication.StoreIndirectly, whose blocks have no data
+	IsSource       bool                   `protobuf:"varint,21,opt,name=is_source,json=isSource,proto3" json:"is_source,omitempty"`                  // other holders are about to request some of the blocks by replication.GetIncoming
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -277,6 +279,108 @@ func (x *StoreRequest) GetRequiresMember() bool {
 	return false
 }
 
+func (x *StoreRequest) GetSource() *Contact {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetIsSource() bool {
+	if x != nil {
+		return x.IsSource
+	}
+	return false
+}
+
+type GetIncomingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIncomingRequest) Reset() {
+	*x = GetIncomingRequest{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIncomingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIncomingRequest) ProtoMessage() {}
+
+func (x *GetIncomingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIncomingRequest.ProtoReflect.Descriptor instead.
+func (*GetIncomingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetIncomingRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+type GetIncomingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        [][]byte               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIncomingResponse) Reset() {
+	*x = GetIncomingResponse{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIncomingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIncomingResponse) ProtoMessage() {}
+
+func (x *GetIncomingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIncomingResponse.ProtoReflect.Descriptor instead.
+func (*GetIncomingResponse) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetIncomingResponse) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 type ReceiptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -288,7 +392,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +404,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +417,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReceiptRequest) GetTicket() []byte {
@@ -349,7 +453,7 @@ type StoreResponse struct {
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +465,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +478,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreResponse) GetIsSubstitute() bool {
@@ -421,7 +525,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +537,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +550,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FetchRequest) GetHashes() []byte {
@@ -510,7 +614,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +626,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +639,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FetchResponse) GetResults() []*FetchResult {
@@ -581,7 +685,7 @@ type FetchResult struct {
 
 func (x *FetchResult) Reset() {
 	*x = FetchResult{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +697,7 @@ func (x *FetchResult) String() string {
 func (*FetchResult) ProtoMessage() {}
 
 func (x *FetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +710,7 @@ func (x *FetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResult.ProtoReflect.Descriptor instead.
 func (*FetchResult) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchResult) GetIsFound() bool {
@@ -670,7 +774,7 @@ type SwarmMessage struct {
 
 func (x *SwarmMessage) Reset() {
 	*x = SwarmMessage{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +786,7 @@ func (x *SwarmMessage) String() string {
 func (*SwarmMessage) ProtoMessage() {}
 
 func (x *SwarmMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +799,7 @@ func (x *SwarmMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwarmMessage.ProtoReflect.Descriptor instead.
 func (*SwarmMessage) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwarmMessage) GetWants() *FetchRequest {
@@ -731,7 +835,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +847,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +860,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmRequest) GetTarget() []byte {
@@ -796,7 +900,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +912,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +925,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfirmResponse) GetAreStored() []bool {
@@ -841,7 +945,7 @@ type FindGarbageRequest struct {
 
 func (x *FindGarbageRequest) Reset() {
 	*x = FindGarbageRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +957,7 @@ func (x *FindGarbageRequest) String() string {
 func (*FindGarbageRequest) ProtoMessage() {}
 
 func (x *FindGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +970,7 @@ func (x *FindGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindGarbageRequest.ProtoReflect.Descriptor instead.
 func (*FindGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindGarbageRequest) GetHashes() []byte {
@@ -892,7 +996,7 @@ type FindGarbageResponse struct {
 
 func (x *FindGarbageResponse) Reset() {
 	*x = FindGarbageResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1008,7 @@ func (x *FindGarbageResponse) String() string {
 func (*FindGarbageResponse) ProtoMessage() {}
 
 func (x *FindGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1021,7 @@ func (x *FindGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindGarbageResponse.ProtoReflect.Descriptor instead.
 func (*FindGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindGarbageResponse) GetHashes() []byte {
@@ -937,7 +1041,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1053,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1066,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateRequest) GetBuckets() []uint32 {
@@ -1002,7 +1106,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1118,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1131,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Load) GetContact() *Contact {
@@ -1142,7 +1246,7 @@ type AssignRequest struct {
 
 func (x *AssignRequest) Reset() {
 	*x = AssignRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1258,7 @@ func (x *AssignRequest) String() string {
 func (*AssignRequest) ProtoMessage() {}
 
 func (x *AssignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1271,7 @@ func (x *AssignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignRequest.ProtoReflect.Descriptor instead.
 func (*AssignRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AssignRequest) GetTarget() []byte {
@@ -1222,7 +1326,7 @@ type AssignResponse struct {
 
 func (x *AssignResponse) Reset() {
 	*x = AssignResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1338,7 @@ func (x *AssignResponse) String() string {
 func (*AssignResponse) ProtoMessage() {}
 
 func (x *AssignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1351,7 @@ func (x *AssignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignResponse.ProtoReflect.Descriptor instead.
 func (*AssignResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AssignResponse) GetIsAccepted() bool {
@@ -1281,7 +1385,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1397,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1410,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusReply) GetLoad() *Load {
@@ -1381,7 +1485,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1497,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1510,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcceptLossRequest) GetBuckets() []uint32 {
@@ -1429,7 +1533,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1545,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1558,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SurveyRequest) GetTarget() []byte {
@@ -1509,7 +1613,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1625,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1638,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SurveyResponse) GetStates() []byte {
@@ -1604,7 +1708,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1720,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1733,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRequest) GetPrefix() uint64 {
@@ -1659,7 +1763,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1775,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1788,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListResponse) GetChildDigests() []uint64 {
@@ -1724,7 +1828,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1840,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1853,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{24}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebalanceResponse) GetHasMoved() bool {
@@ -1776,15 +1880,21 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vuse_reserve\x18\x04 \x01(\bR\n" +
-	"useReserve\"\xf8\x01\n" +
+	"useReserve\"\xca\x02\n" +
 	"\fStoreRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.pumalo.replication.BlockR\x06blocks\x12>\n" +
 	"\breceipts\x18\x03 \x03(\v2\".pumalo.replication.ReceiptRequestR\breceipts\x12$\n" +
 	"\vpurge_token\x18\x04 \x01(\rH\x00R\n" +
 	"purgeToken\x88\x01\x01\x12'\n" +
-	"\x0frequires_member\x18\x05 \x01(\bR\x0erequiresMemberB\x0e\n" +
-	"\f_purge_token\"g\n" +
+	"\x0frequires_member\x18\x05 \x01(\bR\x0erequiresMember\x123\n" +
+	"\x06source\x18\x14 \x01(\v2\x1b.pumalo.replication.ContactR\x06source\x12\x1b\n" +
+	"\tis_source\x18\x15 \x01(\bR\bisSourceB\x0e\n" +
+	"\f_purge_token\",\n" +
+	"\x12GetIncomingRequest\x12\x16\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"-\n" +
+	"\x13GetIncomingResponse\x12\x16\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"g\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x16\n" +
@@ -1930,54 +2040,57 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Empty)(nil),               // 0: pumalo.replication.Empty
 	(*Contact)(nil),             // 1: pumalo.replication.Contact
 	(*Block)(nil),               // 2: pumalo.replication.Block
 	(*StoreRequest)(nil),        // 3: pumalo.replication.StoreRequest
-	(*ReceiptRequest)(nil),      // 4: pumalo.replication.ReceiptRequest
-	(*StoreResponse)(nil),       // 5: pumalo.replication.StoreResponse
-	(*FetchRequest)(nil),        // 6: pumalo.replication.FetchRequest
-	(*FetchResponse)(nil),       // 7: pumalo.replication.FetchResponse
-	(*FetchResult)(nil),         // 8: pumalo.replication.FetchResult
-	(*SwarmMessage)(nil),        // 9: pumalo.replication.SwarmMessage
-	(*ConfirmRequest)(nil),      // 10: pumalo.replication.ConfirmRequest
-	(*ConfirmResponse)(nil),     // 11: pumalo.replication.ConfirmResponse
-	(*FindGarbageRequest)(nil),  // 12: pumalo.replication.FindGarbageRequest
-	(*FindGarbageResponse)(nil), // 13: pumalo.replication.FindGarbageResponse
-	(*CreateRequest)(nil),       // 14: pumalo.replication.CreateRequest
-	(*Load)(nil),                // 15: pumalo.replication.Load
-	(*AssignRequest)(nil),       // 16: pumalo.replication.AssignRequest
-	(*AssignResponse)(nil),      // 17: pumalo.replication.AssignResponse
-	(*StatusReply)(nil),         // 18: pumalo.replication.StatusReply
-	(*AcceptLossRequest)(nil),   // 19: pumalo.replication.AcceptLossRequest
-	(*SurveyRequest)(nil),       // 20: pumalo.replication.SurveyRequest
-	(*SurveyResponse)(nil),      // 21: pumalo.replication.SurveyResponse
-	(*ListRequest)(nil),         // 22: pumalo.replication.ListRequest
-	(*ListResponse)(nil),        // 23: pumalo.replication.ListResponse
-	(*RebalanceResponse)(nil),   // 24: pumalo.replication.RebalanceResponse
-	nil,                         // 25: pumalo.replication.SurveyResponse.LastMembersEntry
+	(*GetIncomingRequest)(nil),  // 4: pumalo.replication.GetIncomingRequest
+	(*GetIncomingResponse)(nil), // 5: pumalo.replication.GetIncomingResponse
+	(*ReceiptRequest)(nil),      // 6: pumalo.replication.ReceiptRequest
+	(*StoreResponse)(nil),       // 7: pumalo.replication.StoreResponse
+	(*FetchRequest)(nil),        // 8: pumalo.replication.FetchRequest
+	(*FetchResponse)(nil),       // 9: pumalo.replication.FetchResponse
+	(*FetchResult)(nil),         // 10: pumalo.replication.FetchResult
+	(*SwarmMessage)(nil),        // 11: pumalo.replication.SwarmMessage
+	(*ConfirmRequest)(nil),      // 12: pumalo.replication.ConfirmRequest
+	(*ConfirmResponse)(nil),     // 13: pumalo.replication.ConfirmResponse
+	(*FindGarbageRequest)(nil),  // 14: pumalo.replication.FindGarbageRequest
+	(*FindGarbageResponse)(nil), // 15: pumalo.replication.FindGarbageResponse
+	(*CreateRequest)(nil),       // 16: pumalo.replication.CreateRequest
+	(*Load)(nil),                // 17: pumalo.replication.Load
+	(*AssignRequest)(nil),       // 18: pumalo.replication.AssignRequest
+	(*AssignResponse)(nil),      // 19: pumalo.replication.AssignResponse
+	(*StatusReply)(nil),         // 20: pumalo.replication.StatusReply
+	(*AcceptLossRequest)(nil),   // 21: pumalo.replication.AcceptLossRequest
+	(*SurveyRequest)(nil),       // 22: pumalo.replication.SurveyRequest
+	(*SurveyResponse)(nil),      // 23: pumalo.replication.SurveyResponse
+	(*ListRequest)(nil),         // 24: pumalo.replication.ListRequest
+	(*ListResponse)(nil),        // 25: pumalo.replication.ListResponse
+	(*RebalanceResponse)(nil),   // 26: pumalo.replication.RebalanceResponse
+	nil,                         // 27: pumalo.replication.SurveyResponse.LastMembersEntry
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
-	4,  // 1: pumalo.replication.StoreRequest.receipts:type_name -> pumalo.replication.ReceiptRequest
-	1,  // 2: pumalo.replication.FetchRequest.reader:type_name -> pumalo.replication.Contact
-	9,  // 3: pumalo.replication.FetchRequest.swarm_message:type_name -> pumalo.replication.SwarmMessage
-	8,  // 4: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
-	1,  // 5: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
-	6,  // 6: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
-	1,  // 7: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
-	1,  // 8: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	15, // 9: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	15, // 10: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	1,  // 11: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	25, // 12: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 1: pumalo.replication.StoreRequest.receipts:type_name -> pumalo.replication.ReceiptRequest
+	1,  // 2: pumalo.replication.StoreRequest.source:type_name -> pumalo.replication.Contact
+	1,  // 3: pumalo.replication.FetchRequest.reader:type_name -> pumalo.replication.Contact
+	11, // 4: pumalo.replication.FetchRequest.swarm_message:type_name -> pumalo.replication.SwarmMessage
+	10, // 5: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
+	1,  // 6: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
+	8,  // 7: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
+	1,  // 8: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
+	1,  // 9: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
+	17, // 10: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	17, // 11: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	1,  // 12: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	27, // 13: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1986,14 +2099,14 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 		return
 	}
 	file_internal_replication_replicationpb_replication_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_replication_replicationpb_replication_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_replication_replicationpb_replication_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ type copyAttempt struct {
 	isAwaitingWindow bool           // the request of a large block has not begun
 	copyBit          receipt.Copies // zero if the target sends no receipt
 	isForMember      bool           // the cached locations listed the target as a member
+	isSource         bool           // the target passes the block on
+	isIndirect       bool           // it is pending, and the target is to get the data from a source; see indirect.go
 	requiresMember   bool           // the target is to decline if it is none; see relocation.go
 }
 
@@ -93,14 +95,19 @@ type outgoingBlock struct {
 	requiredAlwaysOnCount int
 	alwaysOnDeadline      time.Duration // zero until three copies are synced
 	isAwaitingDirectory   bool
+
+	allowsIndirectCopies bool
+	indirection          indirection
 }
 
 // newOutgoingBlock requires the lock of upload.
 func newOutgoingBlock(upload *Upload, block blockstore.Block, budget *semaphore.Weighted) *outgoingBlock {
 	uploader := upload.uploader
 	now := uploader.Peers.GetUptime()
+	isLaterLargeBlock := getLane(block.Data) == largeLane && upload.putBytes.Load()-getBudgetCost(block.Data) >= directUploadBytes
 	return &outgoingBlock{
-		upload: upload, block: block, bucket: uploader.Layout.GetBucket(block.Hash), lane: getLane(block.Data), startTime: now,
+		allowsIndirectCopies: isLaterLargeBlock && uploader.AllowsIndirectCopies(),
+		upload:               upload, block: block, bucket: uploader.Layout.GetBucket(block.Hash), lane: getLane(block.Data), startTime: now,
 		dueTime: now + min(time.Duration(upload.pendingBytes)*queueDelayPerByte, maxQueueDelay), budget: budget, done: make(chan struct{}),
 	}
 }
@@ -169,6 +176,7 @@ func (b *outgoingBlock) beginCopy(target *peers.Peer) (block blockstore.Block, _
 			b.isSent, b.startTime = true, attempt.startTime
 		}
 	}
+	attempt.isSource = b.indirection.source == target
 	return b.block, *attempt, true
 }
 

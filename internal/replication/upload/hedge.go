@@ -67,7 +67,7 @@ func (b *outgoingBlock) hedgeLateCopies() {
 	nextDelay := max(age, b.hedgeDelay)
 	for index := range b.attempts {
 		attempt := &b.attempts[index]
-		if attempt.status != copyInFlight {
+		if attempt.status != copyInFlight || attempt.isIndirect {
 			continue
 		}
 		delay := b.hedgeDelay

@@ -172,14 +172,30 @@ func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDeliv
 		if isNeeded {
 			blocks, options.RequiresMember = append(blocks, block), options.RequiresMember && attempt.requiresMember
 		}
-		if attempt.copyBit != 0 {
+		if options.IsSource = options.IsSource || attempt.isSource; attempt.copyBit != 0 {
 			options.Receipts[queued.ticket] |= attempt.copyBit
 		}
 	}
 	if len(blocks) == 0 {
 		return
 	}
+	if delivered := batch; options.IsSource {
+		options.OnDelivery = func() {
+			onDelivery()
+			go uploader.startIndirectStores(target, delivered)
+		}
+	}
 	isSubstitute, err := uploader.Replicas.StoreWithOptions(target, blocks, token, options)
+	if errors.Is(err, rpc.ErrTransport) {
+		batch = append(batch, uploader.lanes.takeAll(lane)...)
+	}
+	if err == nil && options.IsSource {
+		uploader.startIndirectStores(target, batch) // unless the report of the delivery has done so
+	} else if err != nil && lane.lane == largeLane {
+		for _, queued := range batch {
+			queued.abandonSource(target)
+		}
+	}
 	uploader.lateTargets.Delete(target)
 	if errors.Is(err, replicas.ErrNotMember) {
 		for _, queued := range batch {
@@ -189,9 +205,6 @@ func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDeliv
 	}
 	if err != nil {
 		target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
-	}
-	if errors.Is(err, rpc.ErrTransport) {
-		batch = append(batch, uploader.lanes.takeAll(lane)...)
 	}
 	for _, queued := range batch {
 		queued.recordResult(target, isSubstitute, err)

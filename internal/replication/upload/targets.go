@@ -20,12 +20,12 @@ const maxAlwaysOnAttemptCount = bucket.AlwaysOnCopyCount + 3
 // always on. counted has those copies.
 func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	uploader := b.upload.uploader
+	defer b.dispatchLocked(len(b.attempts))
 	trySend := func(target *peers.Peer) bool {
 		if target != nil {
 			attempt := copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isAwaitingWindow: b.lane == largeLane, isForMember: uploader.isCachedMember(b.bucket, target)}
 			attempt.requiresMember = attempt.isForMember && !b.isRelocated
 			counted, b.attempts = append(counted, target), append(b.attempts, attempt)
-			uploader.enqueueBlock(target, b)
 		}
 		return target != nil
 	}

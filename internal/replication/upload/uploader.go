@@ -41,6 +41,8 @@ type Config struct {
 	ResolveMembers func(ctx context.Context, b bucket.Number) error
 	// GetBlock reads a block, which Reconfirm then stores again.
 	GetBlock func(ctx context.Context, hash id.Hash) ([]byte, error)
+	// AllowsIndirectCopies reports whether every peer accepts indirect stores.
+	AllowsIndirectCopies func() bool
 	// TemporaryDirectory takes the local copies of large uploads. If it is empty, they have none.
 	TemporaryDirectory string
 }
@@ -61,7 +63,7 @@ type Uploader struct {
 	lanes              laneTable
 	retryBudget        rpc.RetryBudget
 
-	uploadedBytes, hedgedCopies, missedAlwaysOnCopies prometheus.Counter
+	uploadedBytes, hedgedCopies, resentCopies, missedAlwaysOnCopies prometheus.Counter
 
 	directoryRefresh, relocations singleflight.Group
 }
@@ -79,6 +81,9 @@ func New(config Config) *Uploader {
 		}),
 		hedgedCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "hedged_copies_total", Help: "Copies of new blocks that made no progress, so that another peer was asked in their place.",
+		}),
+		resentCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "resent_copies_total", Help: "Copies of new blocks that this peer sent itself, because another holder did not pass them on in time.",
 		}),
 		missedAlwaysOnCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged with fewer always-on copies than their bucket has.",

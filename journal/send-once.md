@@ -1,0 +1,36 @@
+# A writer sends a large file once
+
+## Problem
+
+A writer sent every block to its three holders. On 245 machines with 500 Mbit/s, a shot of 1 GiB took 80 s, and the writer sent 3.0 times its size
+([time at full size](time-at-full-size.md)). A frame of 2 MiB needs 0.1 s of the link that way, and 0.035 s if it is sent once. The holders' uplinks were idle meanwhile.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| A chain in which each holder stores at the next, and passes the answers back | The fewest messages | One holder's word would count for three. A slow one hides which of them is late, and receipts, purge tokens and declines would all need forwarding |
+| The others fetch the block after the first has synced it | No new method at the first | Two syncs in sequence, and a hung disk stops all three copies |
+| **An indirect store**: the writer still calls each holder, but names a source in place of the data | Every rule of a store stays as it is, since the holder itself answers. The source serves from memory, during its own sync | Two more calls for each block, and two more round trips |
+
+Only the last was built. The source sends both other copies. A chain of three would take as long, and have one more link that can break.
+
+| Decision | Reason |
+|---|---|
+| The first large block of a save goes directly | A save of one block would only lose the round trips. A production shot then costs about 1.15 times its size |
+| The indirect stores begin when the source reports the delivery | Starting them with the source's request saves a round trip, but their wait would depend on the writer's backlog |
+| A late indirect copy becomes a direct one, and not a substitute | The fault may be the source's, and a substitute costs over 100 calls |
+| Each attempt has one request whose result counts | The result of an indirect store that was given up is ignored, so no holder is counted twice |
+
+## Results
+
+On the fake clock, with uplinks of 60 MiB/s, no delay and free syncs. One run each, of `TestWriterSendsALargeFileOnce` and its neighbors. The writer is itself a holder of some blocks.
+
+| | Direct | Indirect |
+|---|---|---|
+| 2 MiB among 16 peers: copies sent; time | 2.63; 88 ms | 1.25; 49 ms |
+| 50 MiB | 2.89; 2.41 s | 1.01; 0.89 s |
+| All of 8 peers save 15 MiB at once, on full links: copies sent | | 1.03 |
+| 15 MiB, while one of 6 peers is cut off, nine runs | 2.4-2.9; 1.1-1.7 s | 1.4-2.0; 1.3-2.1 s |
+
+**A holder that falls silent costs about 0.4 s more**, because its copies time out twice: as indirect ones, and as direct ones.
