@@ -152,11 +152,13 @@ linters:
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         history:
-          files: ["**/internal/{bulk,history}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{bulk,changefeed,history}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: *module
           allow:
             - github.com/pumalo/pumalo/internal/bulk
+            - github.com/pumalo/pumalo/internal/changefeed
+            - github.com/pumalo/pumalo/internal/location
             - github.com/pumalo/pumalo/internal/quantity
             - github.com/pumalo/pumalo/internal/location
             - github.com/pumalo/pumalo/internal/policy

@@ -30,7 +30,7 @@ type batchSender struct {
 	client               *Client
 	localDirectory, path string
 	isAtomic             bool
-	baseWhen             string
+	baseWhen, message    string
 	recorder             *transferRecorder
 	// openDirectories is from the result of the last commit.
 	openDirectories [][]byte
@@ -92,7 +92,7 @@ func (s *batchSender) reportProblem(relativePath string, err error) error {
 // sendBatch sends entries, and then the content of those that the peer needs. It starts again if the peer restarts.
 func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (*openBatch, error) {
 	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen),
-		Umask: readUmask()}
+		Umask: readUmask(), Message: []byte(s.message)}
 	method := localapipb.OpenBatchMethod
 	if request.IsDryRun = s.recorder.options.DryRun; request.IsDryRun || s.recorder.options.Delete {
 		method = localapipb.OpenMirrorBatchMethod

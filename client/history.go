@@ -33,7 +33,7 @@ func (c *Client) openStream(ctx context.Context, method *rpc.Method, request *lo
 // readEvents continues a stream that changes nothing through a restart of the peer: it opens the same trees again, and skips
 // the events that it has visited.
 func (s eventStream) readEvents(ctx context.Context, visit func(*localapipb.StreamEvent) error) error {
-	isReadOnly := s.method != localapipb.OpenRestoreMethod
+	isReadOnly := s.method != localapipb.OpenRevertMethod && s.method != localapipb.OpenRestoreMethod
 	var last *localapipb.StreamEvent
 	for visitedCount, position, reopenCount := 0, 0, 0; ; {
 		var page localapipb.StreamPage
@@ -64,6 +64,16 @@ func (s eventStream) readEvents(ctx context.Context, visit func(*localapipb.Stre
 			return nil
 		}
 	}
+}
+
+// readWriteEvents is readEvents for a stream that commits. The peer works between two reads, so even one that was never delivered
+// leaves the outcome open.
+func (s eventStream) readWriteEvents(ctx context.Context, visit func(*localapipb.StreamEvent) error) error {
+	err := s.readEvents(ctx, visit)
+	if errors.Is(err, rpc.ErrTransport) || localapipb.IsClosedHandleError(err) || (err != nil && ctx.Err() != nil) {
+		return errkind.OutcomeUnknown.Errorf("%w", err)
+	}
+	return err
 }
 
 var errStreamChanged = errkind.Unavailable.Errorf("the peer restarted, and a purge or a change of permissions has altered the result since")
@@ -114,14 +124,23 @@ type LogEntry struct {
 	*FileInfo
 	// RemovalIndex, if not zero, is the commit that then left the path unused, by a deletion or a rename.
 	RemovalIndex CommitIndex
+	// FirstChange is the first of the ChangeCount changes that the commit made at or below a directory, with the commit's
+	// message. It is nil for a file, and for a commit that Changes no longer has.
+	FirstChange *Event
+	ChangeCount int64
 }
 
 // Log yields the retained versions of path, newest first. It follows the path through saves by rename and through
-// deletions, and fails with ErrNotFound only if there are none. With At it starts from that time. An error is the last item.
+// deletions, and fails with ErrNotFound only if there are none. With At it starts from that time. A directory has an entry
+// for each commit that changed anything below it, so several can have one version. An error is the last item.
 func (c *Client) Log(ctx context.Context, path string, options ...ReadOption) iter.Seq2[*LogEntry, error] {
 	request := &localapipb.StreamRequest{Target: newTarget(path, options)}
 	return iterateStream(ctx, c, localapipb.OpenLogMethod, request, func(event *localapipb.StreamEvent) *LogEntry {
-		return &LogEntry{decodeFileInfo(event.Info), CommitIndex(event.RemovalIndex)}
+		entry := &LogEntry{FileInfo: decodeFileInfo(event.Info), RemovalIndex: CommitIndex(event.RemovalIndex), ChangeCount: event.ChangeCount}
+		if event.Change != nil {
+			entry.FirstChange = decodeEvent(event)
+		}
+		return entry
 	})
 }
 
@@ -195,7 +214,7 @@ func (c *Client) Restore(ctx context.Context, path, when string, options Restore
 	}
 	defer stream.close(ctx)
 	result := RestoreResult{SourceIndex: CommitIndex(stream.message.TargetIndex), PreviousIndex: CommitIndex(stream.message.FromIndex)}
-	err = stream.readEvents(ctx, func(event *localapipb.StreamEvent) error {
+	err = stream.readWriteEvents(ctx, func(event *localapipb.StreamEvent) error {
 		result.CommitIndex = max(result.CommitIndex, CommitIndex(event.Result.CommitIndex))
 		result.WrittenCount += event.Result.WrittenCount
 		result.RemovedCount += event.Result.RemovedCount
@@ -204,10 +223,6 @@ func (c *Client) Restore(ctx context.Context, path, when string, options Restore
 		}
 		return nil
 	})
-	// The peer works between two reads, so even one that was never delivered leaves the outcome open.
-	if errors.Is(err, rpc.ErrTransport) || localapipb.IsClosedHandleError(err) || (err != nil && ctx.Err() != nil) {
-		err = errkind.OutcomeUnknown.Errorf("%w", err)
-	}
 	return result, classifyPartialFailure(err, result.CommitIndex)
 }
 

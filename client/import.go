@@ -22,6 +22,8 @@ type PublishOptions struct {
 	// names was saved, created or deleted after that. If Base is empty, it replaces only the versions that Export or
 	// File.WriteLocalFile fetched into the local directory, or that were saved from there. "now" replaces what is current at the start.
 	Base string
+	// Message, of at most 4,096 bytes, describes the publish in Changes and in the Log of its directories.
+	Message string
 	// OnProgress is as in TransferOptions.
 	OnProgress func(fileCount, byteCount int64)
 }
@@ -30,7 +32,7 @@ type PublishOptions struct {
 // It creates missing directories, replaces files of the same name, and leaves the others. Attributes are kept as by
 // Import. The limit is 90,000 entries.
 func (c *Client) Publish(ctx context.Context, localDirectory, path string, options PublishOptions) (TransferResult, error) {
-	sender := &batchSender{client: c, localDirectory: localDirectory, path: path, isAtomic: true, baseWhen: options.Base,
+	sender := &batchSender{client: c, localDirectory: localDirectory, path: path, isAtomic: true, baseWhen: options.Base, message: options.Message,
 		recorder: &transferRecorder{options: TransferOptions{Overwrite: true, OnProgress: options.OnProgress}}}
 	if err := sender.resolveBase(ctx); err != nil {
 		return TransferResult{}, err

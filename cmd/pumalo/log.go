@@ -13,6 +13,8 @@ func init() { registerCommand(groupHistory, newLogCommand) }
 type logEntryJSON struct {
 	fileInfoJSON
 	RemovedAtIndex client.CommitIndex `json:"removed_at_index,omitempty"`
+	ChangeCount    int64              `json:"change_count,omitempty"`
+	Message        jsonName           `json:"message,omitempty"`
 }
 
 func newLogCommand(env *environment) *cobra.Command {
@@ -21,7 +23,9 @@ func newLogCommand(env *environment) *cobra.Command {
 		Use:   "log PATH",
 		Short: "List the versions of a path",
 		Long: `Log lists the retained versions of a path, newest first. It follows the path through saves by temporary file
-and rename, through deletions, and through renames of its directories. PATH may have been deleted.`,
+and rename, through deletions, and through renames of its directories. PATH may have been deleted.
+
+For a directory it lists each commit that changed anything below it, with its first change and its message.`,
 		Example: "  pumalo log /shots/010/scene.blend\n  pumalo log /shots/010/scene.blend -n 2 --json | jq -r '.[1].version_id'",
 		Args:    requireArguments(1, 1),
 	}
@@ -36,7 +40,7 @@ and rename, through deletions, and through renames of its directories. PATH may 
 		printer := env.newListPrinter(env.stdout)
 		for entry, err := range peer.Log(command.Context(), keepTrailingSlash(arguments[0], treePath), getAt()) {
 			if err == nil {
-				err = printer.printItem(logEntryJSON{newFileInfoJSON(treePath, entry.FileInfo), entry.RemovalIndex}, formatLogEntry(entry, printer.itemCount == 0))
+				err = printer.printItem(newLogEntryJSON(treePath, entry), formatLogEntry(entry, printer.itemCount == 0))
 			}
 			if err != nil {
 				return err
@@ -50,13 +54,29 @@ and rename, through deletions, and through renames of its directories. PATH may 
 	return command
 }
 
+func newLogEntryJSON(treePath string, entry *client.LogEntry) logEntryJSON {
+	value := logEntryJSON{fileInfoJSON: newFileInfoJSON(treePath, entry.FileInfo), RemovedAtIndex: entry.RemovalIndex, ChangeCount: entry.ChangeCount}
+	if entry.FirstChange != nil {
+		value.Message = jsonName(entry.FirstChange.Message)
+	}
+	return value
+}
+
 func formatLogEntry(entry *client.LogEntry, isFirst bool) string {
 	const rowFormat = "%-15s %-19s  %-20s %9s  %s"
 	size := formatSize(entry.Size)
 	if entry.IsDir() {
 		size = fmt.Sprintf("%d names", entry.Size)
 	}
-	text := fmt.Sprintf(rowFormat, fmt.Sprint("@", entry.CommitIndex), formatTime(entry.CommitTime), formatName(entry.Author+"@"+entry.Host), size, entry.VersionID)
+	text := fmt.Sprintf(rowFormat, fmt.Sprint("@", entry.CommitIndex), formatTime(entry.CommitTime), formatAuthor(entry.Author, entry.Host), size, entry.VersionID)
+	if change := entry.FirstChange; change != nil {
+		if text += "  " + describeEvent(change); entry.ChangeCount > 1 {
+			text += fmt.Sprintf(" and %d more", entry.ChangeCount-1)
+		}
+		if change.Message != "" {
+			text += ": " + formatName(change.Message)
+		}
+	}
 	if !isFirst {
 		return text
 	}

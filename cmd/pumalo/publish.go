@@ -13,6 +13,7 @@ func init() { registerCommand(groupFiles, newPublishCommand) }
 
 func newPublishCommand(env *environment) *cobra.Command {
 	var base whenFlag
+	var message string
 	command := &cobra.Command{
 		Use:   "publish LOCAL_DIRECTORY PATH",
 		Short: "Save many files in one atomic transaction",
@@ -23,7 +24,7 @@ are kept. The limit is 90,000 files and directories.
 Nothing is changed, and the exit code is 3, if it would replace a version that was neither fetched into
 LOCAL_DIRECTORY by export or get, nor saved from there, or bring back a fetched file that was deleted since. --base names
 the tree that the files were derived from instead: --base now replaces whatever is current at the start.`,
-		Example: "  pumalo publish build/010 /shots/010\n  pumalo publish edited/010 /shots/010 --base @1234 --json",
+		Example: "  pumalo publish build/010 /shots/010 --message 'new camera'\n  pumalo publish edited/010 /shots/010 --base @1234 --json",
 		Args:    requireArguments(2, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			peer, treePath, err := env.connectToPath(command.Context(), arguments[1])
@@ -31,7 +32,7 @@ the tree that the files were derived from instead: --base now replaces whatever 
 				return err
 			}
 			err = runTransfer(env, "publish", transferFlags{shouldOverwrite: true}, func(options client.TransferOptions) (client.TransferResult, error) {
-				return peer.Publish(command.Context(), arguments[0], treePath, client.PublishOptions{Base: string(base), OnProgress: options.OnProgress})
+				return peer.Publish(command.Context(), arguments[0], treePath, client.PublishOptions{Base: string(base), Message: message, OnProgress: options.OnProgress})
 			})
 			if errors.Is(err, errkind.TooLarge) {
 				return addHint(err, "Copy it under a temporary name with `pumalo import`, then move it into place with `pumalo mv`, which is atomic.")
@@ -43,6 +44,7 @@ the tree that the files were derived from instead: --base now replaces whatever 
 		},
 	}
 	command.Flags().Var(&base, "base", baseFlagUsage)
+	command.Flags().StringVarP(&message, "message", "m", "", "describe the publish with this `text`, which changes and log show")
 	env.addJSONFlag(command)
 	return command
 }

@@ -104,6 +104,10 @@ type Batch struct {
 	IsDryRun bool
 	// SkipsRefusals commits the other entries when one is refused, instead of failing.
 	SkipsRefusals bool
+	// Message describes the commit in the change feed.
+	Message string
+	// Check, which may be nil, can refuse each attempt before its first draft.
+	Check func(context.Context, *namespace.Change) error
 
 	// linkedSources has, for each existing file with several names that a restore has kept, the identity of its source.
 	linkedSources map[id.Identity]id.Identity
@@ -206,6 +210,11 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		}
 		if err := change.Preload(ctx, identities); err != nil {
 			return err
+		}
+		if change.SetMessage(b.Message); b.Check != nil {
+			if err := b.Check(ctx, change); err != nil {
+				return err
+			}
 		}
 		attempt = &application{Batch: b, change: change, keptIdentities: map[id.Identity]bool{}, leftOutPaths: map[string]bool{},
 			hasLeftOutEntry: map[id.Identity]bool{},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumalo/pumalo/internal/changefeed"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -57,6 +58,8 @@ type Visitor struct {
 	Leave func(*Pair) error
 	// IncludesUnchanged also visits the names whose versions are equal.
 	IncludesUnchanged bool
+	// GetDelta may be nil, or return nil. Once it has a result, directories without a change at or below them can be left out.
+	GetDelta func() *changefeed.Delta
 }
 
 // Diff compares a path between two commit indexes. It follows the path of the later one back through the renames of
@@ -232,7 +235,7 @@ type pairPage struct {
 
 func (c *comparison) startListing(ctx context.Context, directory Pair, after string) <-chan pairPage {
 	result := make(chan pairPage, 1)
-	if directory.IsUnreadable {
+	if directory.IsUnreadable || c.hasNoEntryToVisit(directory) {
 		result <- pairPage{}
 		return result
 	}

@@ -10,7 +10,11 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-const comparisonPageSize = 512
+const (
+	comparisonPageSize = 512
+	// deltaPageSize is the number of names that are listed at once if most of them need no pointer.
+	deltaPageSize = 4096
+)
 
 // comparisonRow is one name with its node on each side.
 type comparisonRow struct {
@@ -23,16 +27,18 @@ type comparisonRow struct {
 // a pointer read and no block fetch.
 func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, after string) (rows []comparisonRow, lastName string, err error) {
 	var entries [2][]version.Entry
+	pageSize, isSkipped := comparisonPageSize, func(version.Entry) bool { return false }
+	if delta := c.getDelta(); delta != nil && directories[0].Identity == directories[1].Identity {
+		pageSize, isSkipped = deltaPageSize, func(entry version.Entry) bool { return c.isEntryUnchanged(delta, entry) }
+	}
 	for side, directory := range directories {
 		if directory.Exists() {
-			if entries[side], err = c.tree.Versions.ListEntries(ctx, directory.Root.Content, after, comparisonPageSize); err != nil {
+			if entries[side], err = c.tree.Versions.ListEntries(ctx, directory.Root.Content, after, pageSize); err != nil {
 				return nil, "", err
 			}
 		}
 	}
-	if rows = mergeEntries(entries); len(rows) == comparisonPageSize {
-		lastName = rows[len(rows)-1].name
-	}
+	rows, lastName = mergeEntries(entries, pageSize, isSkipped)
 	for side := range directories {
 		if err := c.readPointers(ctx, rows, side); err != nil {
 			return nil, "", err
@@ -44,9 +50,17 @@ func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, aft
 	return rows, lastName, c.loadRoots(ctx, rows)
 }
 
-// mergeEntries returns the first comparisonPageSize names of two sorted lists.
-func mergeEntries(entries [2][]version.Entry) (rows []comparisonRow) {
-	for len(entries[0])+len(entries[1]) > 0 && len(rows) < comparisonPageSize {
+// mergeEntries merges the first pageSize names of two sorted lists, without the equal entries for which isSkipped holds. lastName is
+// empty unless it has taken that many.
+func mergeEntries(entries [2][]version.Entry, pageSize int, isSkipped func(version.Entry) bool) (rows []comparisonRow, lastName string) {
+	for range pageSize {
+		if len(entries[0])+len(entries[1]) == 0 {
+			return rows, ""
+		}
+		if len(entries[0]) > 0 && len(entries[1]) > 0 && entries[0][0] == entries[1][0] && isSkipped(entries[0][0]) {
+			lastName, entries[0], entries[1] = entries[0][0].Name, entries[0][1:], entries[1][1:]
+			continue
+		}
 		var row comparisonRow
 		for _, list := range entries {
 			if len(list) > 0 && (row.name == "" || list[0].Name < row.name) {
@@ -59,9 +73,9 @@ func mergeEntries(entries [2][]version.Entry) (rows []comparisonRow) {
 				row.isDirectory[side] = list[0].Kind == version.KindDirectory
 			}
 		}
-		rows = append(rows, row)
+		rows, lastName = append(rows, row), row.name
 	}
-	return rows
+	return rows, lastName
 }
 
 // collectNodes returns the nodes of rows that exist on the given sides.

@@ -153,6 +153,8 @@ type restoration struct {
 	linkPaths         map[id.Identity]string
 	hasUnchangedLinks bool
 	changeCount       int // of the batch
+	// isAtomic keeps all changes in one batch.
+	isAtomic bool
 	// unconfirmed has the batch's files whose blocks a replaced ring may have collected.
 	unconfirmed []sourceFile
 }
@@ -175,7 +177,7 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 		return err
 	}
 	isChange := !pair.From.IsDirectory() || !pair.To.IsDirectory() || !pair.From.Root.HasSameAttributes(source)
-	if isChange && r.changeCount >= restoreBatchSize || len(r.batch.Entries) >= maxRestoreEntries {
+	if !r.isAtomic && (isChange && r.changeCount >= restoreBatchSize || len(r.batch.Entries) >= maxRestoreEntries) {
 		if err := r.commitBatch(ctx); err != nil {
 			return err
 		}

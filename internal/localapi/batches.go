@@ -118,6 +118,10 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	if batch.compareIndex, err = s.resolveWhenOrNow(ctx, nil); err != nil {
 		return nil, err
 	}
+	if err := s.checkMessage(request.Message); err != nil { // after a call to the ring, which tells whether it has a feed
+		return nil, err
+	}
+	batch.Message = string(request.Message)
 	comparison, err := batch.Compare(ctx, s.Namespace.Tree.At(batch.compareIndex), policy)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/bulk"
+	"github.com/pumalo/pumalo/internal/changefeed"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
@@ -68,7 +69,7 @@ func (s *Server) handleOpenLog(ctx context.Context, caller *rpc.Caller, message 
 		return nil, err
 	}
 	return s.openStream(caller, request, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
-		return s.getHistory().Log(ctx, request, index, func(entry history.LogEntry) error {
+		return s.getHistory().LogCommits(ctx, request, index, func(entry history.LogEntry, summary *changefeed.Summary) error {
 			info := encodeFileInfo(request.Credentials, path.Base(request.Path), entry.Node)
 			if !entry.IsDirectory() && !entry.IsLost() {
 				ctx, cancel := context.WithTimeout(ctx, request.StepTimeout)
@@ -78,7 +79,12 @@ func (s *Server) handleOpenLog(ctx context.Context, caller *rpc.Caller, message 
 					return err
 				}
 			}
-			return sendEvent(&localapipb.StreamEvent{Info: info, RemovalIndex: uint64(entry.RemovalIndex)})
+			event := &localapipb.StreamEvent{Info: info, RemovalIndex: uint64(entry.RemovalIndex)}
+			if summary != nil {
+				event.Change, event.ChangeCount = encodeFeedChange(summary.Change), int64(summary.ChangeCount)
+				info.Author, info.Host = event.Change.Author, event.Change.Host
+			}
+			return sendEvent(event)
 		})
 	})
 }
@@ -93,7 +99,9 @@ func (s *Server) handleOpenDiff(ctx context.Context, caller *rpc.Caller, message
 		return nil, err
 	}
 	return s.openStream(caller, request, from, to, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
-		return s.getHistory().Diff(ctx, request, from, to, history.Visitor{Enter: func(pair *history.Pair) error {
+		getDelta, stop := s.getHistory().StartDelta(ctx, from, to)
+		defer stop()
+		return s.getHistory().Diff(ctx, request, from, to, history.Visitor{GetDelta: getDelta, Enter: func(pair *history.Pair) error {
 			ctx, cancel := context.WithTimeout(ctx, request.StepTimeout)
 			defer cancel()
 			event, err := s.encodeDifference(ctx, request.Credentials, pair)

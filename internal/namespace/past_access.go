@@ -96,18 +96,10 @@ func (n *Namespace) GetPastAccessInWalk(ctx context.Context, credentials *Creden
 	var evaluation pastEvaluation
 	generation := ancestors.getGeneration()
 	err = n.readNewestTree(ctx, func(ctx context.Context, newest newestTree) error {
-		evaluation = pastEvaluation{Namespace: n, credentials: credentials, newestTree: newest,
-			accesses:         map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}},
-			directoryChanges: map[directoryCommit]directoryChange{}, nextHolders: map[replacementStep]tree.Node{}}
+		evaluation = n.newPastEvaluation(credentials, newest)
 		generation.copyGrandparents(entries, evaluation.accesses)
-		if err := evaluation.evaluateEntries(ctx, entries); err != nil {
-			return err
-		}
-		accesses = make([]PastAccess, len(entries))
-		for index, entry := range entries {
-			accesses[index] = evaluation.accesses[entry]
-		}
-		return nil
+		accesses, err = evaluation.listAccesses(ctx, entries)
+		return err
 	})
 	if err == nil {
 		generation.addDirectories(evaluation.accesses)
@@ -124,6 +116,23 @@ type pastEvaluation struct {
 	directoryChanges map[directoryCommit]directoryChange
 	nextHolders      map[replacementStep]tree.Node
 	sharedStepCount  int
+}
+
+func (n *Namespace) newPastEvaluation(credentials *Credentials, newest newestTree) pastEvaluation {
+	return pastEvaluation{Namespace: n, credentials: credentials, newestTree: newest,
+		accesses:         map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}},
+		directoryChanges: map[directoryCommit]directoryChange{}, nextHolders: map[replacementStep]tree.Node{}}
+}
+
+func (e *pastEvaluation) listAccesses(ctx context.Context, entries []*PastEntry) ([]PastAccess, error) {
+	if err := e.evaluateEntries(ctx, entries); err != nil {
+		return nil, err
+	}
+	accesses := make([]PastAccess, len(entries))
+	for index, entry := range entries {
+		accesses[index] = e.accesses[entry]
+	}
+	return accesses, nil
 }
 
 // evaluateEntries adds entries and their ancestors to accesses. Each round takes those whose parent is known.

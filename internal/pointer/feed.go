@@ -42,8 +42,8 @@ func GetFeedFilterKey(directory id.Identity) uint32 {
 type FeedPage struct {
 	Commits   []FeedCommit
 	LastIndex id.CommitIndex
-	// NewestIndex is the last commit that the member had applied.
-	NewestIndex id.CommitIndex
+	// OldestIndex is the lowest valid After, and NewestIndex the last commit that the member had applied.
+	OldestIndex, NewestIndex id.CommitIndex
 }
 
 // FeedCommit is a transaction that has swapped a pointer.

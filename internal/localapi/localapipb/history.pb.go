@@ -191,9 +191,11 @@ func (x *SnapshotList) GetSnapshots() []*SnapshotInfo {
 type StreamRequest struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Target                 *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`                            // its when is the end of a log or diff, and the source of a restore or export
-	FromWhen               []byte                 `protobuf:"bytes,2,opt,name=from_when,json=fromWhen,proto3" json:"from_when,omitempty"`        // diff
+	FromWhen               []byte                 `protobuf:"bytes,2,opt,name=from_when,json=fromWhen,proto3" json:"from_when,omitempty"`        // diff; changes, where it can also be a cursor
 	KeepsAdded             bool                   `protobuf:"varint,3,opt,name=keeps_added,json=keepsAdded,proto3" json:"keeps_added,omitempty"` // restore
 	StepTimeoutNanoseconds int64                  `protobuf:"varint,4,opt,name=step_timeout_nanoseconds,json=stepTimeoutNanoseconds,proto3" json:"step_timeout_nanoseconds,omitempty"`
+	Follows                bool                   `protobuf:"varint,5,opt,name=follows,proto3" json:"follows,omitempty"`                      // changes
+	IsResumed              bool                   `protobuf:"varint,6,opt,name=is_resumed,json=isResumed,proto3" json:"is_resumed,omitempty"` // changes: the path is the target_path of an earlier stream
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -254,6 +256,20 @@ func (x *StreamRequest) GetStepTimeoutNanoseconds() int64 {
 		return x.StepTimeoutNanoseconds
 	}
 	return 0
+}
+
+func (x *StreamRequest) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *StreamRequest) GetIsResumed() bool {
+	if x != nil {
+		return x.IsResumed
+	}
+	return false
 }
 
 type Stream struct {
@@ -388,8 +404,11 @@ type StreamEvent struct {
 	Entry          *TransferEntry         `protobuf:"bytes,8,opt,name=entry,proto3" json:"entry,omitempty"`                                            // export, like the rest
 	Data           []byte                 `protobuf:"bytes,9,opt,name=data,proto3" json:"data,omitempty"`                                              // the whole content, unless version is set
 	Version        []byte                 `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
-	Extents        []*Extent              `protobuf:"bytes,11,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges of version that may have data
-	Base           *FetchBase             `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"`       // of a directory
+	Extents        []*Extent              `protobuf:"bytes,11,rep,name=extents,proto3" json:"extents,omitempty"`                             // the ranges of version that may have data
+	Base           *FetchBase             `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"`                                   // of a directory
+	Change         *FeedChange            `protobuf:"bytes,13,opt,name=change,proto3" json:"change,omitempty"`                               // changes, where a checkpoint has none; log of a directory, where it is the commit's first
+	Cursor         string                 `protobuf:"bytes,14,opt,name=cursor,proto3" json:"cursor,omitempty"`                               // changes
+	ChangeCount    int64                  `protobuf:"varint,15,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // log of a directory, revert
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -508,6 +527,143 @@ func (x *StreamEvent) GetBase() *FetchBase {
 	return nil
 }
 
+func (x *StreamEvent) GetChange() *FeedChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *StreamEvent) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *StreamEvent) GetChangeCount() int64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+type FeedChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex    uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CommitUnixNano int64                  `protobuf:"varint,2,opt,name=commit_unix_nano,json=commitUnixNano,proto3" json:"commit_unix_nano,omitempty"`
+	Kind           string                 `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Path           []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	OldPath        []byte                 `protobuf:"bytes,5,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
+	Mode           uint32                 `protobuf:"varint,6,opt,name=mode,proto3" json:"mode,omitempty"` // the type bits, as in FileInfo
+	Author         []byte                 `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
+	Host           []byte                 `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	Message        []byte                 `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
+	IsLastInCommit bool                   `protobuf:"varint,10,opt,name=is_last_in_commit,json=isLastInCommit,proto3" json:"is_last_in_commit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FeedChange) Reset() {
+	*x = FeedChange{}
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedChange) ProtoMessage() {}
+
+func (x *FeedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
+func (*FeedChange) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FeedChange) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *FeedChange) GetCommitUnixNano() int64 {
+	if x != nil {
+		return x.CommitUnixNano
+	}
+	return 0
+}
+
+func (x *FeedChange) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *FeedChange) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FeedChange) GetOldPath() []byte {
+	if x != nil {
+		return x.OldPath
+	}
+	return nil
+}
+
+func (x *FeedChange) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *FeedChange) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *FeedChange) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *FeedChange) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *FeedChange) GetIsLastInCommit() bool {
+	if x != nil {
+		return x.IsLastInCommit
+	}
+	return false
+}
+
 // TransferEntry is one name of a tree, in depth-first order.
 type TransferEntry struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -536,7 +692,7 @@ type TransferEntry struct {
 
 func (x *TransferEntry) Reset() {
 	*x = TransferEntry{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +704,7 @@ func (x *TransferEntry) String() string {
 func (*TransferEntry) ProtoMessage() {}
 
 func (x *TransferEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +717,7 @@ func (x *TransferEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEntry.ProtoReflect.Descriptor instead.
 func (*TransferEntry) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransferEntry) GetDepth() uint32 {
@@ -707,7 +863,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +875,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +888,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -755,8 +911,9 @@ type OpenBatchRequest struct {
 	Entries       []*TransferEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	IsAtomic      bool                   `protobuf:"varint,3,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"` // a refused entry fails the batch, and the content of every file is needed
 	Overwrites    bool                   `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
-	BaseWhen      []byte                 `protobuf:"bytes,5,opt,name=base_when,json=baseWhen,proto3" json:"base_when,omitempty"`     // the tree whose files may be replaced; empty: those that the fetch records name
-	Umask         *uint32                `protobuf:"varint,6,opt,name=umask,proto3,oneof" json:"umask,omitempty"`                    // for the missing parents of path
+	BaseWhen      []byte                 `protobuf:"bytes,5,opt,name=base_when,json=baseWhen,proto3" json:"base_when,omitempty"` // the tree whose files may be replaced; empty: those that the fetch records name
+	Umask         *uint32                `protobuf:"varint,6,opt,name=umask,proto3,oneof" json:"umask,omitempty"`                // for the missing parents of path
+	Message       []byte                 `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	IsDryRun      bool                   `protobuf:"varint,30,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"` // the commit reports what it would do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -764,7 +921,7 @@ type OpenBatchRequest struct {
 
 func (x *OpenBatchRequest) Reset() {
 	*x = OpenBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +933,7 @@ func (x *OpenBatchRequest) String() string {
 func (*OpenBatchRequest) ProtoMessage() {}
 
 func (x *OpenBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +946,7 @@ func (x *OpenBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBatchRequest.ProtoReflect.Descriptor instead.
 func (*OpenBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenBatchRequest) GetPath() []byte {
@@ -834,6 +991,13 @@ func (x *OpenBatchRequest) GetUmask() uint32 {
 	return 0
 }
 
+func (x *OpenBatchRequest) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
 func (x *OpenBatchRequest) GetIsDryRun() bool {
 	if x != nil {
 		return x.IsDryRun
@@ -855,7 +1019,7 @@ type OpenBatchResponse struct {
 
 func (x *OpenBatchResponse) Reset() {
 	*x = OpenBatchResponse{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1031,7 @@ func (x *OpenBatchResponse) String() string {
 func (*OpenBatchResponse) ProtoMessage() {}
 
 func (x *OpenBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1044,7 @@ func (x *OpenBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBatchResponse.ProtoReflect.Descriptor instead.
 func (*OpenBatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenBatchResponse) GetHandle() uint64 {
@@ -935,7 +1099,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1111,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1124,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteBatchRequest) GetHandle() uint64 {
@@ -990,7 +1154,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1166,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1179,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileChunk) GetEntryIndex() uint32 {
@@ -1063,7 +1227,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1239,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1252,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitBatchRequest) GetHandle() uint64 {
@@ -1124,7 +1288,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1300,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1313,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchResult) GetCommitIndex() uint64 {
@@ -1240,7 +1404,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1416,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1429,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetEntryIndex() uint32 {
@@ -1303,13 +1467,16 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x10create_unix_nano\x18\x03 \x01(\x03R\x0ecreateUnixNano\x12\x16\n" +
 	"\x06author\x18\x04 \x01(\fR\x06author\"K\n" +
 	"\fSnapshotList\x12;\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x1d.pumalo.localapi.SnapshotInfoR\tsnapshots\"\xb8\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x1d.pumalo.localapi.SnapshotInfoR\tsnapshots\"\xf1\x01\n" +
 	"\rStreamRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12\x1b\n" +
 	"\tfrom_when\x18\x02 \x01(\fR\bfromWhen\x12\x1f\n" +
 	"\vkeeps_added\x18\x03 \x01(\bR\n" +
 	"keepsAdded\x128\n" +
-	"\x18step_timeout_nanoseconds\x18\x04 \x01(\x03R\x16stepTimeoutNanoseconds\"\x83\x01\n" +
+	"\x18step_timeout_nanoseconds\x18\x04 \x01(\x03R\x16stepTimeoutNanoseconds\x12\x18\n" +
+	"\afollows\x18\x05 \x01(\bR\afollows\x12\x1d\n" +
+	"\n" +
+	"is_resumed\x18\x06 \x01(\bR\tisResumed\"\x83\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12\x1d\n" +
 	"\n" +
@@ -1320,7 +1487,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\n" +
 	"StreamPage\x124\n" +
 	"\x06events\x18\x01 \x03(\v2\x1c.pumalo.localapi.StreamEventR\x06events\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xf9\x03\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xe9\x04\n" +
 	"\vStreamEvent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12#\n" +
 	"\ris_unreadable\x18\x02 \x01(\bR\fisUnreadable\x12-\n" +
@@ -1334,7 +1501,23 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\fR\aversion\x121\n" +
 	"\aextents\x18\v \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\x12.\n" +
-	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"\x87\x05\n" +
+	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x123\n" +
+	"\x06change\x18\r \x01(\v2\x1b.pumalo.localapi.FeedChangeR\x06change\x12\x16\n" +
+	"\x06cursor\x18\x0e \x01(\tR\x06cursor\x12!\n" +
+	"\fchange_count\x18\x0f \x01(\x03R\vchangeCount\"\xa1\x02\n" +
+	"\n" +
+	"FeedChange\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12(\n" +
+	"\x10commit_unix_nano\x18\x02 \x01(\x03R\x0ecommitUnixNano\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\x12\x19\n" +
+	"\bold_path\x18\x05 \x01(\fR\aoldPath\x12\x12\n" +
+	"\x04mode\x18\x06 \x01(\rR\x04mode\x12\x16\n" +
+	"\x06author\x18\a \x01(\fR\x06author\x12\x12\n" +
+	"\x04host\x18\b \x01(\fR\x04host\x12\x18\n" +
+	"\amessage\x18\t \x01(\fR\amessage\x12)\n" +
+	"\x11is_last_in_commit\x18\n" +
+	" \x01(\bR\x0eisLastInCommit\"\x87\x05\n" +
 	"\rTransferEntry\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1359,7 +1542,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x0facl_denied_mode\x18\x13 \x01(\rR\raclDeniedMode\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xfd\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x97\x02\n" +
 	"\x10OpenBatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.pumalo.localapi.TransferEntryR\aentries\x12\x1b\n" +
@@ -1368,7 +1551,8 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"overwrites\x18\x04 \x01(\bR\n" +
 	"overwrites\x12\x1b\n" +
 	"\tbase_when\x18\x05 \x01(\fR\bbaseWhen\x12\x19\n" +
-	"\x05umask\x18\x06 \x01(\rH\x00R\x05umask\x88\x01\x01\x12\x1c\n" +
+	"\x05umask\x18\x06 \x01(\rH\x00R\x05umask\x88\x01\x01\x12\x18\n" +
+	"\amessage\x18\a \x01(\fR\amessage\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x1e \x01(\bR\bisDryRunB\b\n" +
 	"\x06_umask\"\x9f\x02\n" +
@@ -1429,7 +1613,7 @@ func file_internal_localapi_localapipb_history_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_history_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*SnapshotRequest)(nil),    // 0: pumalo.localapi.SnapshotRequest
 	(*SnapshotInfo)(nil),       // 1: pumalo.localapi.SnapshotInfo
@@ -1438,45 +1622,47 @@ var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*Stream)(nil),             // 4: pumalo.localapi.Stream
 	(*StreamPage)(nil),         // 5: pumalo.localapi.StreamPage
 	(*StreamEvent)(nil),        // 6: pumalo.localapi.StreamEvent
-	(*TransferEntry)(nil),      // 7: pumalo.localapi.TransferEntry
-	(*Xattr)(nil),              // 8: pumalo.localapi.Xattr
-	(*OpenBatchRequest)(nil),   // 9: pumalo.localapi.OpenBatchRequest
-	(*OpenBatchResponse)(nil),  // 10: pumalo.localapi.OpenBatchResponse
-	(*WriteBatchRequest)(nil),  // 11: pumalo.localapi.WriteBatchRequest
-	(*FileChunk)(nil),          // 12: pumalo.localapi.FileChunk
-	(*CommitBatchRequest)(nil), // 13: pumalo.localapi.CommitBatchRequest
-	(*BatchResult)(nil),        // 14: pumalo.localapi.BatchResult
-	(*Refusal)(nil),            // 15: pumalo.localapi.Refusal
-	nil,                        // 16: pumalo.localapi.BatchResult.BasesEntry
-	(*Target)(nil),             // 17: pumalo.localapi.Target
-	(*FileInfo)(nil),           // 18: pumalo.localapi.FileInfo
-	(*Extent)(nil),             // 19: pumalo.localapi.Extent
-	(*FetchBase)(nil),          // 20: pumalo.localapi.FetchBase
-	(*FetchRecord)(nil),        // 21: pumalo.localapi.FetchRecord
+	(*FeedChange)(nil),         // 7: pumalo.localapi.FeedChange
+	(*TransferEntry)(nil),      // 8: pumalo.localapi.TransferEntry
+	(*Xattr)(nil),              // 9: pumalo.localapi.Xattr
+	(*OpenBatchRequest)(nil),   // 10: pumalo.localapi.OpenBatchRequest
+	(*OpenBatchResponse)(nil),  // 11: pumalo.localapi.OpenBatchResponse
+	(*WriteBatchRequest)(nil),  // 12: pumalo.localapi.WriteBatchRequest
+	(*FileChunk)(nil),          // 13: pumalo.localapi.FileChunk
+	(*CommitBatchRequest)(nil), // 14: pumalo.localapi.CommitBatchRequest
+	(*BatchResult)(nil),        // 15: pumalo.localapi.BatchResult
+	(*Refusal)(nil),            // 16: pumalo.localapi.Refusal
+	nil,                        // 17: pumalo.localapi.BatchResult.BasesEntry
+	(*Target)(nil),             // 18: pumalo.localapi.Target
+	(*FileInfo)(nil),           // 19: pumalo.localapi.FileInfo
+	(*Extent)(nil),             // 20: pumalo.localapi.Extent
+	(*FetchBase)(nil),          // 21: pumalo.localapi.FetchBase
+	(*FetchRecord)(nil),        // 22: pumalo.localapi.FetchRecord
 }
 var file_internal_localapi_localapipb_history_proto_depIdxs = []int32{
 	1,  // 0: pumalo.localapi.SnapshotList.snapshots:type_name -> pumalo.localapi.SnapshotInfo
-	17, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
+	18, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
 	6,  // 2: pumalo.localapi.StreamPage.events:type_name -> pumalo.localapi.StreamEvent
-	18, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
-	18, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
-	14, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
-	7,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
-	19, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
-	20, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
-	8,  // 9: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
-	21, // 10: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
-	7,  // 11: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
-	14, // 12: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
-	12, // 13: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
-	15, // 14: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
-	16, // 15: pumalo.localapi.BatchResult.bases:type_name -> pumalo.localapi.BatchResult.BasesEntry
-	20, // 16: pumalo.localapi.BatchResult.BasesEntry.value:type_name -> pumalo.localapi.FetchBase
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
+	19, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
+	15, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
+	8,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
+	20, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
+	21, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
+	7,  // 9: pumalo.localapi.StreamEvent.change:type_name -> pumalo.localapi.FeedChange
+	9,  // 10: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
+	22, // 11: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
+	8,  // 12: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
+	15, // 13: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
+	13, // 14: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
+	16, // 15: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
+	17, // 16: pumalo.localapi.BatchResult.bases:type_name -> pumalo.localapi.BatchResult.BasesEntry
+	21, // 17: pumalo.localapi.BatchResult.BasesEntry.value:type_name -> pumalo.localapi.FetchBase
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_history_proto_init() }
@@ -1485,14 +1671,14 @@ func file_internal_localapi_localapipb_history_proto_init() {
 		return
 	}
 	file_internal_localapi_localapipb_files_proto_init()
-	file_internal_localapi_localapipb_history_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_localapi_localapipb_history_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_history_proto_rawDesc), len(file_internal_localapi_localapipb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

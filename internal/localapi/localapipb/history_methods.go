@@ -19,6 +19,8 @@ var (
 	OpenRestoreMethod = NewMethod(812, "OpenRestore")    // StreamRequest -> Stream
 	OpenExportMethod  = NewMethod(813, "OpenExport")     // StreamRequest -> Stream
 	ReadStreamMethod  = NewBulkMethod(814, "ReadStream") // Stream -> StreamPage
+	OpenChangesMethod = NewMethod(815, "OpenChanges")    // StreamRequest -> Stream
+	OpenRevertMethod  = NewMethod(816, "OpenRevert")     // StreamRequest -> Stream
 
 	// OpenBatchRequest -> OpenBatchResponse
 	OpenBatchMethod   = &rpc.Method{ID: 820, Name: "localapi.OpenBatch", Callers: rpc.RoleLocal, Bulk: true, MaxRequestSize: MaxBatchMetadataBytes + MaxChunkSize}

@@ -11,7 +11,7 @@ import (
 // DecodeFeedPage decodes the answer to a FeedQuery with the given OmitsVersions.
 func DecodeFeedPage(page *FeedPage, omitsVersions bool) (pointer.FeedPage, error) {
 	decoded := pointer.FeedPage{LastIndex: id.CommitIndex(page.LastIndex), NewestIndex: id.CommitIndex(page.Header.GetCommitIndex()),
-		Commits: make([]pointer.FeedCommit, len(page.Rows))}
+		OldestIndex: id.CommitIndex(page.OldestIndex), Commits: make([]pointer.FeedCommit, len(page.Rows))}
 	swapSize, decodeSwap := SwapSize, func(data []byte) pointer.Swap {
 		return pointer.Swap{Identity: id.Identity(data), Expected: id.Version(data[IdentitySize:]), New: id.Version(data[ConditionSize:])}
 	}

@@ -180,6 +180,7 @@ type FeedPage struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Rows          []*FeedRow             `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	OldestIndex   uint64                 `protobuf:"varint,4,opt,name=oldest_index,json=oldestIndex,proto3" json:"oldest_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *FeedPage) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *FeedPage) GetOldestIndex() uint64 {
+	if x != nil {
+		return x.OldestIndex
+	}
+	return 0
+}
+
 var File_internal_ring_ringpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_ring_ringpb_feed_proto_rawDesc = "" +
@@ -253,12 +261,13 @@ const file_internal_ring_ringpb_feed_proto_rawDesc = "" +
 	"\tunix_nano\x18\x02 \x01(\x03R\bunixNano\x12\x14\n" +
 	"\x05swaps\x18\x03 \x01(\fR\x05swaps\x12 \n" +
 	"\vdirectories\x18\x04 \x01(\fR\vdirectories\x12+\n" +
-	"\x11unlinks_directory\x18\x05 \x01(\bR\x10unlinksDirectory\"\x80\x01\n" +
+	"\x11unlinks_directory\x18\x05 \x01(\bR\x10unlinksDirectory\"\xa3\x01\n" +
 	"\bFeedPage\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12(\n" +
 	"\x04rows\x18\x02 \x03(\v2\x14.pumalo.ring.FeedRowR\x04rows\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndexB/Z-github.com/pumalo/pumalo/internal/ring/ringpbb\x06proto3"
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12!\n" +
+	"\foldest_index\x18\x04 \x01(\x04R\voldestIndexB/Z-github.com/pumalo/pumalo/internal/ring/ringpbb\x06proto3"
 
 var (
 	file_internal_ring_ringpb_feed_proto_rawDescOnce sync.Once

@@ -63,6 +63,10 @@ func (f *FeedFilter) matchRow(row *feedRow) bool {
 	return isMatch
 }
 
+func (s *Store) getOldestFeedCursorLocked() uint64 {
+	return max(s.metadata.FeedStart.GetCommitIndex(), s.metadata.Membership.GetRestoredIndex(), uint64(s.getHorizonLocked()))
+}
+
 func (s *Store) checkFeedCursorLocked(afterIndex uint64) error {
 	start, restoredIndex, horizon := s.metadata.FeedStart, s.metadata.Membership.GetRestoredIndex(), uint64(s.getHorizonLocked())
 	switch {
@@ -70,10 +74,10 @@ func (s *Store) checkFeedCursorLocked(afterIndex uint64) error {
 		return errkind.Unsupported.Errorf("the change feed starts at format level 4; `pumalo ring nodes` shows the nodes to upgrade or revoke")
 	case afterIndex < restoredIndex:
 		return errkind.Expired.Errorf("@%d precedes a restore or recovery of the ring, which may have lost later commits: the change feed continues from @%d",
-			afterIndex, max(restoredIndex, horizon, start.CommitIndex))
+			afterIndex, s.getOldestFeedCursorLocked())
 	case afterIndex < horizon:
 		return errkind.Expired.Errorf("@%d is past the retention period of %s: the change feed has the commits after @%d",
-			afterIndex, time.Duration(s.metadata.RetentionNanoseconds), max(horizon, start.CommitIndex))
+			afterIndex, time.Duration(s.metadata.RetentionNanoseconds), s.getOldestFeedCursorLocked())
 	case afterIndex < start.CommitIndex:
 		return errkind.Expired.Errorf("@%d precedes the start of the change feed at %s: it has the commits after @%d", afterIndex, formatTime(start.UnixNano), start.CommitIndex)
 	}
@@ -84,7 +88,7 @@ func (s *Store) checkFeedCursorLocked(afterIndex uint64) error {
 func (s *Store) ReadFeed(query *ringpb.FeedQuery, filter *FeedFilter) (*ringpb.FeedPage, error) {
 	s.mutex.RLock()
 	tailRows, isInTail := s.feedTail.rows, query.AfterIndex >= s.feedTail.afterIndex
-	page, err := &ringpb.FeedPage{LastIndex: s.metadata.CommitIndex}, s.checkFeedCursorLocked(query.AfterIndex)
+	page, err := &ringpb.FeedPage{LastIndex: s.metadata.CommitIndex, OldestIndex: s.getOldestFeedCursorLocked()}, s.checkFeedCursorLocked(query.AfterIndex)
 	s.mutex.RUnlock()
 	if err != nil {
 		return nil, err
