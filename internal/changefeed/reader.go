@@ -21,12 +21,12 @@ import (
 )
 
 const (
-	// pollWait is how long a member holds a follower's request.
-	pollWait = 2 * time.Second
+	// PollWait is how long a member holds a follower's request.
+	PollWait = 2 * time.Second
 	// walkPollWait replaces it until the filter is known, so that a follower soon sends that.
 	walkPollWait = 100 * time.Millisecond
-	// minPollInterval bounds a follower's rate of requests while it keeps up.
-	minPollInterval = 25 * time.Millisecond
+	// MinPollInterval bounds a follower's rate of requests while it keeps up.
+	MinPollInterval = 25 * time.Millisecond
 
 	loadConcurrency = 32
 
@@ -96,7 +96,7 @@ func Read(ctx context.Context, n *namespace.Namespace, request Request, visit fu
 			err = visit(changes, Cursor{Index: r.index})
 		}
 		if r.Follows && r.index >= r.newestIndex && err == nil {
-			goroutine.Sleep(ctx, minPollInterval-time.Since(requestTime))
+			goroutine.Sleep(ctx, MinPollInterval-time.Since(requestTime))
 		}
 	}
 	return err
@@ -164,7 +164,7 @@ func (r *reader) readPage(ctx context.Context) ([]Change, error) {
 		maps.DeleteFunc(r.table.directories, func(directory id.Identity, _ knownDirectory) bool { return !r.watch.contains(directory) })
 	}
 	if r.Follows {
-		if query.Until, query.Wait = 0, pollWait; r.watch.walkResult != nil {
+		if query.Until, query.Wait = 0, PollWait; r.watch.walkResult != nil {
 			query.Wait = walkPollWait
 		}
 	}

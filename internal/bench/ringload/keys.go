@@ -15,8 +15,12 @@ import (
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
-// rangeSize is the number of pointers that one call creates or checks.
-const rangeSize = 1000
+const (
+	// rangeSize is the number of pointers that one call creates or checks.
+	rangeSize = 1000
+	// directoryCount is the number of directories over which the keys are spread.
+	directoryCount = 4096
+)
 
 // keySpace knows the version that each pointer must have.
 type keySpace struct {
@@ -49,8 +53,11 @@ func (k *keySpace) getVersion(key int, swapCount uint32) (version id.Version) {
 }
 
 func (k *keySpace) newSwap(key int, expectedCount, newCount uint32) *pointer.Transaction {
-	return &pointer.Transaction{Swaps: []pointer.Swap{{Identity: k.getIdentity(key), Expected: k.getVersion(key, expectedCount), New: k.getVersion(key, newCount)}}}
+	return &pointer.Transaction{Swaps: []pointer.Swap{{Identity: k.getIdentity(key), Expected: k.getVersion(key, expectedCount), New: k.getVersion(key, newCount)}},
+		Directories: []id.Identity{k.getDirectory(key % directoryCount)}}
 }
+
+func (k *keySpace) getDirectory(number int) id.Identity { return k.getIdentity(-1 - number) }
 
 func (k *keySpace) visitRanges(ctx context.Context, clients []Client, keyCount int, visit func(ctx context.Context, client Client, startKey, endKey int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)

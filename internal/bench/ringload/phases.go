@@ -40,7 +40,9 @@ func (r *runner) measureSingleCaller(ctx context.Context) error {
 }
 
 func (r *runner) measureCommits(ctx context.Context) error {
-	return r.measureThroughput(ctx, load{"commit", r.keys.swapKey, r.CallerCount, r.Rate}, load{"refused_commit", r.keys.checkRefusal, 1, 0})
+	return r.runWithFollowers(ctx, func() error {
+		return r.measureThroughput(ctx, load{"commit", r.keys.swapKey, r.CallerCount, r.Rate}, load{"refused_commit", r.keys.checkRefusal, 1, 0})
+	})
 }
 
 func (r *runner) measureReads(ctx context.Context) error {

@@ -48,6 +48,7 @@ type Options struct {
 	ClientCount, CallerCount int
 	Rate                     float64 // calls per second; zero: each caller sends its next call at once
 	Duration                 time.Duration
+	FollowerCount            int
 	FailoverCount            int
 	Progress                 io.Writer
 }
@@ -63,6 +64,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.CallerCount, "callers", 2048, "number of concurrent calls, over all clients")
 	flags.Float64Var(&o.Rate, "rate", 0, "calls per second, timed from their intended start (default: as many as possible)")
 	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "duration of the commits and reads phases")
+	flags.IntVar(&o.FollowerCount, "followers", 0, "number of followers of the change feed during the commits phase, each of one busy and 99 idle directories")
 	flags.IntVar(&o.FailoverCount, "failovers", 5, "number of failures in each kill and pause phase")
 }
 
@@ -78,6 +80,9 @@ func (o *Options) Validate() error {
 	}
 	if o.HistoryCount < 0 {
 		return errkind.Invalid.Errorf("--history %d is negative", o.HistoryCount)
+	}
+	if o.FollowerCount < 0 || o.FollowerCount > directoryCount {
+		return errkind.Invalid.Errorf("--followers is %d, expected 0 to %d", o.FollowerCount, directoryCount)
 	}
 	if minimum := 2 * (o.CallerCount + backgroundWriterCount); o.IdentityCount < minimum {
 		return errkind.Invalid.Errorf("--identities is %d; %d callers need at least %d", o.IdentityCount, o.CallerCount, minimum)

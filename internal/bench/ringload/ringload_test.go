@@ -20,10 +20,10 @@ import (
 func TestEveryPhaseRunsOnRealProcesses(t *testing.T) {
 	directory := testcluster.MakeDirectory(t)
 	output := testcluster.InstallProgram(t).MustRun(t, "bench", "ring", "--json", "--dir", directory, "--identities", "5000", "--history", "7500", "--callers", "64",
-		"--clients", "2", "--witnesses", "3", "--duration", "500ms", "--failovers", "1", "--phases", "single,commits,reads,kill-leader,pause-leader,kill-follower,pause-follower,restart,catch-up")
+		"--clients", "2", "--followers", "2", "--witnesses", "3", "--duration", "500ms", "--failovers", "1", "--phases", "single,commits,reads,kill-leader,pause-leader,kill-follower,pause-follower,restart,catch-up")
 	var report bench.Report
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
-	for _, name := range []string{"commit", "read", "commit_after_leader_kill", "commit_after_leader_pause", "commit_after_follower_pause", "commit_during_catch_up"} {
+	for _, name := range []string{"commit", "feed_delay", "read", "commit_after_leader_kill", "commit_after_leader_pause", "commit_after_follower_pause", "commit_during_catch_up"} {
 		require.NotZero(t, report.GetMeasurement(name).Count, name)
 	}
 	entries, err := os.ReadDir(directory)
