@@ -29,6 +29,8 @@ const (
 	FormatLevelIndirectCopies = 4
 	// FormatLevelDirectoryLogs lets the root of a directory carry a log of recent changes.
 	FormatLevelDirectoryLogs = 4
+	// FormatLevelNonces allows a nonce in the root of a version.
+	FormatLevelNonces = 4
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key

@@ -83,6 +83,7 @@ func (p *peer) start(ctx context.Context) error {
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
 		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, ReadParts: p.ring.ReadParts, NeedsLease: p.ring.NeedsLease, PrefetchNames: p.ring.PrefetchNames, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
 			RecordsFileParents: p.recordsFileParents, RecordsLinks: p.recordsLinks, SeenIndexes: p.seenIndexes,
+			AllowsNonces: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelNonces }, GetGroupInterval: p.ring.GetGroupInterval,
 			LogsEntries: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelDirectoryLogs }}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger, Metrics: p.metrics,
 		RepeatErasure: func(ctx context.Context) error { return p.collector.RepeatErasure(ctx) },

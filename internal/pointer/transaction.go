@@ -3,6 +3,7 @@ package pointer
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -47,6 +48,15 @@ type Transaction struct {
 
 	// UnsyncedBlocks, if not nil, are still being stored. The transaction is proposed only once they are synced.
 	UnsyncedBlocks *UnsyncedBlocks
+
+	// Group, if not nil, has waited for the leader's interval between requests already.
+	Group *Group
+}
+
+// Group is transactions whose blocks were sent together, and which therefore reach Ring.Commit at about the same time.
+type Group struct {
+	// RemainingCount is the number of those that have not yet.
+	RemainingCount atomic.Int32
 }
 
 // UnsyncedBlocks are blocks whose holders send receipts to the ring leader.

@@ -113,7 +113,7 @@ func readThreadStat(threadID uint32) ([exitCodeIndex + 1]uint64, error) {
 // WasKilled reports whether the thread is exiting, or is a zombie, because of a signal. It does not block.
 func WasKilled(threadID uint32) bool {
 	// A thread gives up its memory before it closes its descriptors, and keeps it through an execve.
-	if status, err := readFile(threadID, "status"); err != nil || findField(status, "VmSize") != "" {
+	if pageCounts, err := readFile(threadID, "statm"); err != nil || !strings.HasPrefix(pageCounts, "0 ") {
 		return false
 	}
 	fields, err := readThreadStat(threadID)

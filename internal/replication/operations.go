@@ -46,6 +46,12 @@ func (s *Service) NewUpload(epoch id.Epoch) storage.Upload {
 	return s.uploader.NewUpload(epoch)
 }
 
+// FindNonce calls [upload.Uploader.FindNonce].
+func (s *Service) FindNonce(block []byte) uint32 { return s.uploader.FindNonce(block) }
+
+// UncorkAll calls [upload.Uploader.UncorkAll].
+func (s *Service) UncorkAll(uploads []storage.Upload) { s.uploader.UncorkAll(uploads) }
+
 // GetOldestUploadEpoch calls [upload.Uploader.GetOldestUploadEpoch].
 func (s *Service) GetOldestUploadEpoch() (oldest id.Epoch, hasUpload bool) {
 	return s.uploader.GetOldestUploadEpoch()

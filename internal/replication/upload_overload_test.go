@@ -194,3 +194,19 @@ func TestSlowMachinesCauseFewSubstitutions(t *testing.T) {
 		}
 	})
 }
+
+func TestWriterThatHasJustLoadedWaitsLongerForALateCopy(t *testing.T) {
+	var delay atomic.Int64
+	runCluster(t, options{PeerCount: 8, Configure: func(_ int, config *peerConfig) {
+		config.Replication.Transport = delayingTransport{config.Replication.Transport, replicationpb.StoreMethod, func([]byte) time.Duration { return time.Duration(delay.Swap(0)) }}
+	}}, func(t *testing.T, c *cluster) {
+		writer := prepareWriter(t, c)
+		writer.Service.GetThrottle().RecordForeground(64 << 20)
+		for _, expectedCount := range []float64{0, 1} {
+			delay.Store(int64(200 * time.Millisecond))
+			uploadBlocks(t, writer, 1, 1000)
+			require.Equal(t, expectedCount, sumMetric(t, "hedged_copies_total", writer))
+			time.Sleep(time.Minute)
+		}
+	})
+}

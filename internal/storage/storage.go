@@ -14,6 +14,11 @@ import (
 type Blocks interface {
 	// NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O. The caller closes it.
 	NewUpload(epoch id.Epoch) Upload
+	// FindNonce returns a nonce for id.FindNonce with which block goes to the holders that this peer is using for its frequent
+	// saves, or zero. It performs no I/O.
+	FindNonce(block []byte) uint32
+	// UncorkAll is Upload.Uncork without a ticket, for results of NewUpload. Each holder gets its share of all in one request.
+	UncorkAll(uploads []Upload)
 	// FindHolders returns, for each hash, the peers that confirm a stored copy.
 	FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error)
 	// FindLost reports, for each hash, whether the holders of its bucket confirm that no peer has the block.

@@ -44,12 +44,13 @@ type Change struct {
 	// Merger, if not nil, shortens the log of its directory in the background, so that the change stores only that directory's root.
 	Merger *LogMerger
 
-	snapshot *Snapshot
-	drafts   map[id.Identity]*draft
-	order    []*draft
-	upload   storage.Upload   // the blocks that the change itself stores
-	uploads  []storage.Upload // every upload that must be durable before the commit
-	guards   map[string]Guard // by record key
+	snapshot  *Snapshot
+	drafts    map[id.Identity]*draft
+	order     []*draft
+	upload    storage.Upload   // the blocks that the change itself stores
+	uploads   []storage.Upload // every upload that must be durable before the commit
+	guards    map[string]Guard // by record key
+	isSteered bool             // see steerRoot
 	// storedRoots has what UseStoredRoot was given.
 	storedRoots map[id.Identity]StoredRoot
 	// lookedUpNames is nil unless AllowMerges was called.
@@ -251,6 +252,7 @@ func (c *Change) GetDraftedEntry(directory id.Identity, name string) version.Ent
 }
 
 func (c *Change) stamp(root *version.Root) {
+	root.Nonce = 0
 	root.ChangeTime, root.Author, root.Host, root.Annotation = c.Time, c.Author.User, c.Author.Host, nil
 }
 
@@ -280,6 +282,7 @@ func (c *Change) storeDraft(ctx context.Context, drafted *draft) error {
 	if c.adoptStoredRoot(drafted) {
 		return nil
 	}
+	c.steerRoot(drafted)
 	drafted.result.Pointer.Version, err = versions.PutRoot(ctx, c.GetUpload(), root)
 	return err
 }
@@ -323,7 +326,11 @@ func (c *Change) buildTransaction(ctx context.Context) error {
 // uncorkUpload sends the change's own blocks. If it waits for no others, the transaction can go to the leader at once.
 func (c *Change) uncorkUpload() {
 	var ticket receipt.Ticket
-	if !c.WaitsForBlocks && !slices.ContainsFunc(c.uploads, func(upload storage.Upload) bool { return upload != c.upload && !upload.IsDurable() }) {
+	awaitsOtherBlocks := slices.ContainsFunc(c.uploads, func(upload storage.Upload) bool { return upload != c.upload && !upload.IsDurable() })
+	if c.isSteered && !awaitsOtherBlocks && c.joinSaveGroup() {
+		return
+	}
+	if !c.WaitsForBlocks && !awaitsOtherBlocks {
 		ticket = c.snapshot.tree.NewTicket()
 	}
 	if copies := c.upload.Uncork(ticket); copies != 0 {

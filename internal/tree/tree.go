@@ -54,6 +54,10 @@ type Config struct {
 	RecordsLinks func() bool
 	// LogsEntries reports whether every peer reads the log in a directory's root. Nil means true.
 	LogsEntries func() bool
+	// AllowsNonces reports whether every peer reads the Nonce of a root. Nil means false.
+	AllowsNonces func() bool
+	// GetGroupInterval returns how long saves are collected for one pointer.Group. It is required with AllowsNonces.
+	GetGroupInterval func() time.Duration
 	// SeenIndexes is the table of RecordSeen. Nil means an empty one in memory.
 	SeenIndexes *SeenIndexes
 }
@@ -66,7 +70,8 @@ type Tree struct {
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	listings      *otter.Cache[string, recordListing] // by prefix
 
-	neighbors neighborState
+	neighbors  neighborState
+	saveGroups saveGroups
 
 	ownEntries    *otter.Cache[entryKey, *ownEntry]
 	ownEntryCount atomic.Uint64 // of the calls of RememberEntry

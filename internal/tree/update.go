@@ -138,7 +138,7 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 	}
 
 	commit, err := t.commitGuarded(ctx, change)
-	transaction.UnsyncedBlocks = nil // A merge stores further blocks.
+	transaction.UnsyncedBlocks, transaction.Group = nil, nil // A merge stores further blocks.
 	if errors.Is(err, pointer.ErrEpochExpired) {
 		return commit, t.reconfirmUploads(ctx, change)
 	}

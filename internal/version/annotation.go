@@ -68,10 +68,10 @@ func (a *Annotation) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// getBlockFormatVersion returns the format version of a block that has a header, without annotationFlag.
+// getBlockFormatVersion returns the format version of a block that has a header, without annotationFlag and nonceFlag.
 func getBlockFormatVersion(block []byte) byte {
 	if hasMagic(block, rootMagic) {
-		return block[len(rootMagic)] &^ annotationFlag
+		return block[len(rootMagic)] &^ (annotationFlag | nonceFlag)
 	}
 	return block[len(rootMagic)]
 }

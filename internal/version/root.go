@@ -54,6 +54,9 @@ type Root struct {
 	// Annotation is nil in most roots.
 	Annotation *Annotation
 
+	// Nonce, unless it is zero, only makes the version ID fall into a chosen bucket. The next version does not inherit it.
+	Nonce uint32
+
 	// IsLost marks the result of NewPlaceholder and its copies, which cannot be stored.
 	IsLost bool
 
@@ -87,6 +90,7 @@ func (r *Root) HasSameAttributes(other *Root) bool {
 //	content                                                                        (see Content.appendTo)
 //	delegation, in format version 3                                             (see Delegation.appendTo)
 //	links and origin, in format version 4                                      (see Root.appendPlacement)
+//	nonce, if it is flagged                                                             (see appendNonce)
 //
 // It does not validate r; Store.PutRoot does.
 func (r *Root) Encode() []byte {
@@ -105,7 +109,7 @@ func (r *Root) Encode() []byte {
 	for _, xattr := range r.Xattrs {
 		buffer = appendBytes(appendBytes(buffer, xattr.Name), xattr.Value)
 	}
-	return r.appendPlacement(r.Delegation.appendTo(r.Content.appendTo(buffer)))
+	return appendNonce(r.appendPlacement(r.Delegation.appendTo(r.Content.appendTo(buffer))), r.Nonce)
 }
 
 // DecodeRoot decodes a root block. The result does not alias block.
@@ -134,6 +138,7 @@ func DecodeRoot(block []byte) (*Root, error) {
 	if d.err == nil && getBlockFormatVersion(block) == placementFormatVersion && r.Kind != KindDirectory {
 		d.readPlacement(r)
 	}
+	r.Nonce = d.readNonce()
 	if d.err == nil && getBlockFormatVersion(block) != r.getFormatVersion() {
 		d.fail("format version is %d, and the content has version %d", getBlockFormatVersion(block), r.getFormatVersion())
 	}

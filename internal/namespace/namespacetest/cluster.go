@@ -52,6 +52,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		client := cluster.Ring.NewClient(peer.Endpoint)
 		started := namespace.New(namespace.Config{
 			Tree: tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, ReadParts: client.ReadParts, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service),
+				AllowsNonces: newLevelCheck(options.FormatLevel, 4), GetGroupInterval: client.GetGroupInterval,
 				RecordsFileParents: newLevelCheck(options.FormatLevel, 2), RecordsLinks: newLevelCheck(options.FormatLevel, 3), LogsEntries: newLevelCheck(options.FormatLevel, 4)}),
 			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
 		})

@@ -51,10 +51,13 @@ func (t *Throttle) RecordForeground(byteCount int) {
 	}
 }
 
-func (t *Throttle) isBusy() bool {
+func (t *Throttle) isBusy() bool { return t.WasBusyWithin(0) }
+
+// WasBusyWithin reports whether the peer is busy, or was less than period ago.
+func (t *Throttle) WasBusyWithin(period time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return time.Now().Before(t.busyEndTime)
+	return time.Since(t.busyEndTime) < period
 }
 
 // WaitForBytes returns once a background transfer of byteCount bytes may start, which is at once unless the peer is

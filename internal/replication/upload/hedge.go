@@ -18,6 +18,9 @@ const (
 	maximumBacklogHedgeDelay = 500 * time.Millisecond
 )
 
+// For loadedPeriod after a peer has been busy with loads, the holders probably are too, and a copy may take loadedHedgeDelay.
+const loadedPeriod, loadedHedgeDelay = 15 * time.Second, 300 * time.Millisecond
+
 // substitutionCost is the rpc.RetryBudget.Cost of a hedge. The substitute publishes the bucket, archives the block at once, and
 // hands it over, which is over 100 calls. A budget at that price would not cover the failures of a quiet cluster.
 const substitutionCost = 10
@@ -73,6 +76,9 @@ func (b *outgoingBlock) hedgeLateCopies() {
 		delay := b.hedgeDelay
 		if !attempt.target.WriteBackoff.IsActive(now) && !uploader.Peers.IsDown(attempt.target) {
 			delay = max(delay, uploader.tailLatencies[b.lane].getDelay(now))
+			if uploader.Throttle.WasBusyWithin(loadedPeriod) {
+				delay = max(delay, loadedHedgeDelay)
+			}
 		}
 		switch stalledFor := now - attempt.getProgressTime(now); {
 		case stalledFor < delay:

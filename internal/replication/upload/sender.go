@@ -185,6 +185,9 @@ func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDeliv
 			go uploader.startIndirectStores(target, delivered)
 		}
 	}
+	if lane.lane == smallLane {
+		defer uploader.measureStore(target)()
+	}
 	isSubstitute, err := uploader.Replicas.StoreWithOptions(target, blocks, token, options)
 	if errors.Is(err, rpc.ErrTransport) {
 		batch = append(batch, uploader.lanes.takeAll(lane)...)

@@ -21,10 +21,18 @@ func TestTailLatencyNeedsThreePeersAndDecays(t *testing.T) {
 	require.Equal(t, 240*time.Millisecond, tail.getDelay(0))
 	require.Equal(t, 60*time.Millisecond, tail.getDelay(2*tailHalfLife))
 
-	tail.recordUnnecessaryHedge(first, time.Minute, 0)
-	tail.recordUnnecessaryHedge(second, time.Minute, time.Hour)
-	tail.recordUnnecessaryHedge(third, time.Minute, time.Hour)
+	tail.recordUnnecessaryHedge(first, maxTailDelay, 0)
+	tail.recordUnnecessaryHedge(second, maxTailDelay, time.Hour)
+	tail.recordUnnecessaryHedge(third, maxTailDelay, time.Hour)
 	require.Zero(t, tail.getDelay(time.Hour), "the first sample has expired")
-	tail.recordUnnecessaryHedge(first, time.Minute, time.Hour)
+	tail.recordUnnecessaryHedge(first, maxTailDelay, time.Hour)
 	require.Equal(t, maxTailDelay, tail.getDelay(time.Hour))
+}
+
+func TestTailLatencyIgnoresAnswersAfterAPause(t *testing.T) {
+	var tail tailLatency
+	for range tailPeerCount {
+		tail.recordUnnecessaryHedge(new(peers.Peer), 2*maxTailDelay, 0)
+	}
+	require.Zero(t, tail.getDelay(0))
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -20,6 +21,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicas"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/storage"
 )
@@ -35,6 +37,7 @@ type Config struct {
 	Replicas *replicas.Service
 	Cache    *blockcache.Cache
 	Pending  *PendingBlocks
+	Throttle *throttle.Throttle
 	Metrics  promauto.Factory
 
 	// ResolveMembers refreshes the locations of a bucket, and has it created if it has no member.
@@ -43,6 +46,8 @@ type Config struct {
 	GetBlock func(ctx context.Context, hash id.Hash) ([]byte, error)
 	// AllowsIndirectCopies reports whether every peer accepts indirect stores.
 	AllowsIndirectCopies func() bool
+	// GetStoreUsage describes this peer's block store.
+	GetStoreUsage func() blockstore.Usage
 	// TemporaryDirectory takes the local copies of large uploads. If it is empty, they have none.
 	TemporaryDirectory string
 }
@@ -60,10 +65,11 @@ type Uploader struct {
 	lateTargets        sync.Map            // set of the *peers.Peer that have answered no store since a copy there was replaced
 	storeLatencies     [laneCount]peers.LatencyEstimator
 	tailLatencies      [laneCount]tailLatency
+	steering           steering
 	lanes              laneTable
 	retryBudget        rpc.RetryBudget
 
-	uploadedBytes, hedgedCopies, resentCopies, missedAlwaysOnCopies prometheus.Counter
+	uploadedBytes, hedgedCopies, steeredBlocks, resentCopies, missedAlwaysOnCopies prometheus.Counter
 
 	directoryRefresh, relocations singleflight.Group
 }
@@ -85,6 +91,9 @@ func New(config Config) *Uploader {
 		resentCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "resent_copies_total", Help: "Copies of new blocks that this peer sent itself, because another holder did not pass them on in time.",
 		}),
+		steeredBlocks: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "steered_blocks_total", Help: "Root blocks whose nonce sent them to the holders that this peer uses for its frequent saves.",
+		}),
 		missedAlwaysOnCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged with fewer always-on copies than their bucket has.",
 		}),
@@ -94,6 +103,21 @@ func New(config Config) *Uploader {
 // NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O.
 func (uploader *Uploader) NewUpload(epoch id.Epoch) storage.Upload {
 	return &Upload{uploader: uploader, epoch: epoch, putEpoch: epoch, blocks: map[id.Hash]*outgoingBlock{}}
+}
+
+// UncorkAll implements storage.Blocks.
+func (uploader *Uploader) UncorkAll(uploads []storage.Upload) {
+	var blocks []*outgoingBlock
+	for _, corked := range uploads {
+		upload := corked.(*Upload)
+		defer uploader.holdSenders(upload)()
+		upload.mu.Lock()
+		blocks, upload.corkedBlocks = append(blocks, upload.corkedBlocks...), nil
+		upload.mu.Unlock()
+	}
+	for _, block := range blocks {
+		block.start()
+	}
 }
 
 // GetOldestUploadEpoch returns the lowest epoch of the uploads that have a block and are not closed, if there are any.

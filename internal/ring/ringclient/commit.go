@@ -18,6 +18,7 @@ type pendingCommit struct {
 	commit      pointer.Commit
 	err         error
 
+	group            *pointer.Group   // may be nil
 	priority         *ringpb.Priority // nil unless its change is starving
 	reservingAddress string           // of the leader that holds a reservation for the next attempt
 
@@ -30,6 +31,7 @@ type pendingCommit struct {
 func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
 	c.leases.BeginCommit(ctx, transaction)
 	retries, pending := pointer.GetRetries(ctx), newPendingCommit(ringpb.EncodeTransaction(transaction))
+	pending.group = transaction.Group
 	if priority, isStarving := retries.GetPriority(); isStarving {
 		pending.priority = &ringpb.Priority{Ticket: priority.Ticket, AgeNanoseconds: int64(priority.Age), RetryDelayNanoseconds: int64(priority.RetryDelay)}
 	}

@@ -17,6 +17,11 @@ const (
 	unpacedBatchCount = 2
 	batchInterval     = 500 * time.Microsecond
 
+	// groupTimeout is how long a transaction waits for the others of its pointer.Group.
+	groupTimeout = 2 * time.Millisecond
+	// minGroupInterval is the least interval of the leader for which GetGroupInterval groups saves.
+	minGroupInterval = 2 * time.Millisecond
+
 	// targetBatchSize leaves space for the batch's windows within ringpb.MaxBatchSize.
 	targetBatchSize = ringpb.MaxBatchSize / 2
 )
@@ -32,16 +37,35 @@ type commitQueue struct {
 	activeCount                  int
 	lastSendTime                 time.Time
 	queue                        []*pendingCommit
+	groupDueTime                 time.Time // unless it is zero, queue has members of a group, which are not paced
 	pacingTimer                  *time.Timer
 	batchWindow, operationWindow window
 	hasUnreportedRelease         bool
 	isReportScheduled            bool
 }
 
+// GetGroupInterval returns how long the caller is to collect saves for one pointer.Group, or zero if the leader is not loaded.
+func (c *Client) GetGroupInterval() time.Duration {
+	c.commits.mutex.Lock()
+	defer c.commits.mutex.Unlock()
+	if time.Duration(c.commits.requestInterval.Load()) < minGroupInterval {
+		return 0
+	}
+	return c.commits.getIntervalLocked()
+}
+
+// getIntervalLocked adds half of the leader's interval for each batch in flight, because a leader that is too slow to answer
+// cannot raise that.
+func (q *commitQueue) getIntervalLocked() time.Duration {
+	return time.Duration(q.requestInterval.Load()) * time.Duration(2+q.activeCount) / 2
+}
+
 // getPacingDelayLocked returns how long the next batch must wait.
 func (q *commitQueue) getPacingDelayLocked() time.Duration {
-	// Each batch in flight adds half of the leader's interval, because a leader that is too slow to answer cannot raise that.
-	interval := time.Duration(q.requestInterval.Load()) * time.Duration(2+q.activeCount) / 2
+	if !q.groupDueTime.IsZero() {
+		return time.Until(q.groupDueTime)
+	}
+	interval := q.getIntervalLocked()
 	if q.activeCount >= unpacedBatchCount {
 		interval = max(interval, time.Duration(q.activeCount)*batchInterval)
 	}
@@ -67,6 +91,16 @@ func (q *commitQueue) tryActivate() bool {
 func (q *commitQueue) enqueueIfBusy(pending *pendingCommit) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if pending.group != nil {
+		if pending.group.RemainingCount.Add(-1) <= 0 {
+			q.groupDueTime = time.Now()
+		} else if q.groupDueTime.IsZero() {
+			q.groupDueTime = time.Now().Add(groupTimeout)
+		}
+		q.queue = append(q.queue, pending)
+		q.sendQueuedLocked()
+		return true
+	}
 	if q.tryActivateLocked() {
 		return false
 	}
@@ -99,6 +133,9 @@ func (q *commitQueue) sendQueuedLocked() {
 		}
 		q.startBatchLocked(slices.Clone(q.queue[:count]))
 		q.queue = slices.Delete(q.queue, 0, count)
+	}
+	if q.groupDueTime = (time.Time{}); q.pacingTimer != nil {
+		q.pacingTimer.Stop()
 	}
 }
 

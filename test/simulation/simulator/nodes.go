@@ -119,7 +119,7 @@ func (m *machine) startPeer() error {
 		Ring: p.ring, GetRetention: getRetention, Transport: transport, Overlay: node, Blocks: blocks, Store: store, Archive: p.archive, FS: m.disk, MarkPath: "mark", Logger: logger,
 	})
 	p.Namespace = namespace.New(namespace.Config{
-		Tree:      tree.New(tree.Config{Ring: p.ring, ReadCurrent: p.readCurrent, ReadParts: p.readParts, NewTicket: p.ring.NewTicket, Blocks: blocks, Versions: version.NewStore(blocks, c.cacheBytes), Now: m.getWallTime}),
+		Tree:      tree.New(tree.Config{Ring: p.ring, ReadCurrent: p.readCurrent, ReadParts: p.readParts, NewTicket: p.ring.NewTicket, AllowsNonces: func() bool { return true }, GetGroupInterval: p.ring.GetGroupInterval, Blocks: blocks, Versions: version.NewStore(blocks, c.cacheBytes), Now: m.getWallTime}),
 		Transport: transport, Overlay: node, GetRetention: getRetention, Logger: logger,
 	})
 	p.history = history.New(history.Config{Namespace: p.Namespace})
