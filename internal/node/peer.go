@@ -163,7 +163,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		ServeBytesPerSecond: int64(settings.ServeRate), Registry: enrollment.PeerRegistry{Ring: p.ring},
 		CheckRing: p.ring.CheckMajority, ReadRootVersion: p.readRootVersion,
 		AllowsIndirectCopies: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelIndirectCopies },
-		AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		AlwaysOn:             settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
