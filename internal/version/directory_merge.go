@@ -14,7 +14,8 @@ const (
 	longLogSize    = 80 << 10
 	// maxLogSize bounds the log if its prepared merges fall behind.
 	maxLogSize = 192 << 10
-	// preparedMergeSize limits one prepared merge, whose blocks share the link with the next roots.
+	// preparedMergeSize limits one prepared merge, whose blocks share the link with the next roots. A log that exceeds
+	// longLogSize adds its excess, so that merges keep up with the edits.
 	preparedMergeSize = 16 << 10
 )
 
@@ -70,7 +71,7 @@ func (s *Store) LogEntries(ctx context.Context, putter Putter, content Content, 
 // PrepareMerge stores a tree that includes some log items of content, whose log is not empty: those that follow the name after, or
 // else the first ones. The result applies to every version of the directory with the same tree, once its blocks are durable.
 func (s *Store) PrepareMerge(ctx context.Context, putter Putter, content Content, after string) (*LogMerge, error) {
-	return s.mergeRange(ctx, putter, content, after, preparedMergeSize)
+	return s.mergeRange(ctx, putter, content, after, preparedMergeSize+max(content.log.getEncodedSize()-longLogSize, 0))
 }
 
 func (s *Store) mergeRange(ctx context.Context, putter Putter, content Content, after string, maxSize int) (*LogMerge, error) {
