@@ -188,7 +188,7 @@ func TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails(t *testing.T) {
 	})
 }
 
-// Contended operations are drafted by the directory's batcher, several users' in one transaction.
+// Contended operations are drafted by the directory's owner, several users' in one transaction.
 func TestRefusalInABatchAffectsOnlyItsOperation(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, peers []*namespace.Namespace) {
 		_, err := checkout.New(peers[0]).CheckOut(t.Context(), users[0], []string{"/top"}, "")

@@ -56,10 +56,16 @@ func (t *batchTable) initialize() {
 }
 
 func (t *batchTable) isContended(directory id.Identity) bool {
+	return t.getContentionTimeLeft(directory) > 0
+}
+
+func (t *batchTable) getContentionTimeLeft(directory id.Identity) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	until, isMarked := t.contendedUntil[directory]
-	return isMarked && time.Now().Before(until)
+	if until, isMarked := t.contendedUntil[directory]; isMarked {
+		return time.Until(until)
+	}
+	return 0
 }
 
 func (t *batchTable) markContended(directory id.Identity) {

@@ -124,6 +124,7 @@ func (n *Namespace) callOwner(ctx context.Context, address string, timeout time.
 	if rootUpload := n.addPrediction(ctx, operation); rootUpload != nil {
 		defer rootUpload.Close()
 	}
+	keptRoots := n.keepStoredRoots(operation)
 	ctx, cancel := n.watchOwner(ctx, address, timeout, operation)
 	defer cancel()
 	method := applyOperationMethod
@@ -135,6 +136,9 @@ func (n *Namespace) callOwner(ctx context.Context, address string, timeout time.
 		return operationResult{}, err
 	}
 	n.batches.markContended(id.Identity(operation.Directory))
+	if root := keptRoots[string(reply.Node.GetStoredVersion())]; root != nil {
+		reply.Node.Root = root.Encode()
+	}
 	result := n.decodeReply(&reply)
 	n.observeForwardedCommit(operation, result.Outcome)
 	if result.err == nil {
@@ -181,18 +185,21 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	if operation.LockSession != "" {
 		pending.lockSession = filelock.NewRemoteSession(n.Tree.Ring, operation.LockSession, id.CommitIndex(operation.LockSessionRevision))
 	}
+	startTime := time.Now()
 	result := n.submit(ctx, pending)
 	if !result.isSettled && errkind.Of(result.err) == errkind.NoSpace {
 		return nil, errkind.NoSpace.Errorf("the batch was not committed: %v", result.err)
 	} else if !result.isSettled {
 		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}
-	n.observeOrigin(directory, caller.Name) // After a long wait the directory is still contended.
+	if time.Since(startTime) > renewalInterval { // After a long wait the directory is still contended.
+		n.observeOrigin(directory, caller.Name)
+	}
 	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
 	if result.err != nil {
 		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
 	} else {
-		reply.Node, reply.Target = encodeNode(result.Node), encodeNode(result.Target)
+		reply.Node, reply.Target = encodeResult(result.Node, operation), encodeNode(result.Target)
 		if !result.entryVersion.IsZero() {
 			reply.DirectoryVersion = result.entryVersion[:]
 		}

@@ -94,10 +94,12 @@ func (n *Namespace) claimDirectory(ctx context.Context, directory id.Identity) s
 // observeOrigin is called for each operation that this peer commits as the owner. It marks directory as contended if its last two
 // came from different peers, and renews the claim while it is.
 func (n *Namespace) observeOrigin(directory id.Identity, origin string) {
-	last, isKnown := n.origins.GetIfPresent(directory)
-	n.origins.Set(directory, peerObservation{peer: origin, time: time.Now()})
-	if isKnown && last.peer != origin && time.Since(last.time) < contentionPeriod {
-		n.batches.markContended(directory)
+	if n.batches.getContentionTimeLeft(directory) < contentionPeriod-renewalInterval { // A fresh mark needs no update.
+		last, isKnown := n.origins.GetIfPresent(directory)
+		n.origins.Set(directory, peerObservation{peer: origin, time: time.Now()})
+		if isKnown && last.peer != origin && time.Since(last.time) < contentionPeriod {
+			n.batches.markContended(directory)
+		}
 	}
 	n.owned.mutex.Lock()
 	defer n.owned.mutex.Unlock()

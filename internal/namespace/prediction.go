@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // An owner that loaded and stored the files of hundreds of operations would wait for the slowest of hundreds of holders,
@@ -106,4 +107,26 @@ func useStoredRoots(change *tree.Change, operation *namespacepb.Operation) {
 		copy(stored.Version[:], encoded.Version)
 		change.UseStoredRoot(stored)
 	}
+}
+
+// keepStoredRoots returns, by version, the stored roots of operation that the reply need not repeat, and marks them.
+func (n *Namespace) keepStoredRoots(operation *namespacepb.Operation) map[string]*version.Root {
+	roots := map[string]*version.Root{}
+	for _, stored := range operation.StoredRoots {
+		roots[string(stored.Version)], stored.IsKept = n.Tree.Versions.GetCachedRoot(id.Version(stored.Version))
+	}
+	return roots
+}
+
+// encodeResult is encodeNode for the reply to operation. The root of a small file has its content, which the origin has sent.
+func encodeResult(node tree.Node, operation *namespacepb.Operation) *namespacepb.Node {
+	for _, stored := range operation.StoredRoots {
+		if stored.IsKept && string(stored.Version) == string(node.Pointer.Version[:]) {
+			node.Root = nil
+			encoded := encodeNode(node)
+			encoded.StoredVersion = stored.Version
+			return encoded
+		}
+	}
+	return encodeNode(node)
 }

@@ -162,7 +162,7 @@ func TestRestoreOfManyFilesTakesOverOnlyTheirOwnHistory(t *testing.T) {
 	})
 }
 
-// Peer 3 fills each directory and cannot report that. Peer 2 moves it, as the batcher of a busy directory does.
+// Peer 3 fills each directory and cannot report that. Peer 2 moves it, as the owner of a busy directory does.
 func TestMovedDirectoriesWithUnreportedFilesFillAQuotaExactly(t *testing.T) {
 	const fileSize, fittingCount = 4000, 5
 	runWithFixture(t, 0, func(t *testing.T, f *fixture) {

@@ -48,7 +48,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [After the restore of a backup from before the purge of a directory, every purge exits with code 6 and erases nothing until that directory's files have expired](purge-fails-after-restoring-a-purged-directory.md) |
 | 3 | [A purge exits 1 and leaves the blocks that its peers have also stored for a trial ring or an earlier cluster](purge-keeps-blocks-of-another-ring.md) |
 | 3 | [Blocking readers that each hold another range of the file can starve a waiting writer](readers-of-another-range-starve-a-writer.md) |
-| 3 | [A slow batcher of a directory with many writers is not replaced](slow-batcher-is-not-replaced.md) |
 | 3 | [`rmdir` or `rename` can wait 30 s and get `EIO` after a short outage, beside local changes below its directory](removal-times-out-beside-a-detached-change.md) |
 | 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
@@ -388,6 +387,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [`publish` and `import` uploaded everything if their peer had not yet read the quota](transfer-misses-a-new-quota.md) |
 | 3 | [`publish` and `import` uploaded everything before a quota refused it](transfer-uploads-past-quota.md) |
 | 3 | [`import` and `export` counted the bytes of unchanged files as written](unchanged-bytes-count-as-written.md) |
+| 3 | [A slow batcher of a directory with many writers is not replaced](slow-batcher-is-not-replaced.md) |
 | 3 | [An unlock, the `close` of a locked file and `F_GETLK` got `EIO` in a short outage of the ring](unlock-fails-in-a-short-outage.md) |
 | 3 | [Fault tests passed without their faults, and two had been loosened](weakened-fault-tests.md) |
 | 3 | [Witnesses that returned at new addresses did not unblock a running majority](witnesses-at-new-addresses-block-ring.md) |

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestBatcherKeepsNoPurgedRootThatAnOriginSends`
+- **Test:** `TestOwnerKeepsNoPurgedRootThatAnOriginSends`
 
 A workstation was paused or cut off within a rename in a contended directory, and root purged the file meanwhile. After the workstation had returned and erased,
 `pumalo get --version` on another peer still printed the content. No release had this.

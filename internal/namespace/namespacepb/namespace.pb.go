@@ -322,6 +322,7 @@ type StoredRoot struct {
 	Identity       []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Version        []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	ChangeUnixNano int64                  `protobuf:"varint,3,opt,name=change_unix_nano,json=changeUnixNano,proto3" json:"change_unix_nano,omitempty"`
+	IsKept         bool                   `protobuf:"varint,4,opt,name=is_kept,json=isKept,proto3" json:"is_kept,omitempty"` // the origin has the root, so the reply may name it by stored_version
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (x *StoredRoot) GetChangeUnixNano() int64 {
 		return x.ChangeUnixNano
 	}
 	return 0
+}
+
+func (x *StoredRoot) GetIsKept() bool {
+	if x != nil {
+		return x.IsKept
+	}
+	return false
 }
 
 type Base struct {
@@ -723,6 +731,7 @@ type Node struct {
 	Root           []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // empty if the identity was deleted
 	CommitIndex    uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	CommitUnixNano int64                  `protobuf:"varint,4,opt,name=commit_unix_nano,json=commitUnixNano,proto3" json:"commit_unix_nano,omitempty"`
+	StoredVersion  []byte                 `protobuf:"bytes,5,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"` // instead of root: one of the operation's stored_roots
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -785,6 +794,13 @@ func (x *Node) GetCommitUnixNano() int64 {
 	return 0
 }
 
+func (x *Node) GetStoredVersion() []byte {
+	if x != nil {
+		return x.StoredVersion
+	}
+	return nil
+}
+
 var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
@@ -829,12 +845,13 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x15KIND_REMOVE_DIRECTORY\x10\x04\x12\x0f\n" +
 	"\vKIND_RENAME\x10\x05\x12\x1a\n" +
 	"\x16KIND_RENAME_NO_REPLACE\x10\x06\x12\x11\n" +
-	"\rKIND_EXCHANGE\x10\a\"l\n" +
+	"\rKIND_EXCHANGE\x10\a\"\x85\x01\n" +
 	"\n" +
 	"StoredRoot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12(\n" +
-	"\x10change_unix_nano\x18\x03 \x01(\x03R\x0echangeUnixNano\"M\n" +
+	"\x10change_unix_nano\x18\x03 \x01(\x03R\x0echangeUnixNano\x12\x17\n" +
+	"\ais_kept\x18\x04 \x01(\bR\x06isKept\"M\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
 	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\x80\x02\n" +
@@ -857,12 +874,13 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\rRecallRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"\r\n" +
-	"\vRecallReply\"\x83\x01\n" +
+	"\vRecallReply\"\xaa\x01\n" +
 	"\x04Node\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNanoB9Z7github.com/pumalo/pumalo/internal/namespace/namespacepbb\x06proto3"
+	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNano\x12%\n" +
+	"\x0estored_version\x18\x05 \x01(\fR\rstoredVersionB9Z7github.com/pumalo/pumalo/internal/namespace/namespacepbb\x06proto3"
 
 var (
 	file_internal_namespace_namespacepb_namespace_proto_rawDescOnce sync.Once

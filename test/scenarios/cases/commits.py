@@ -380,7 +380,7 @@ def control_shared_lock_from_an_equally_near_workstation(cluster):
 
 def check_last_known_lacks_own_removals(cluster, is_contended):
     """Mount C's peer removes files while two members are down. Then only those two members run."""
-    directory_names = ["d0", "d1", "d2"]  # That peer is unlikely to be the batcher of all three.
+    directory_names = ["d0", "d1", "d2"]  # That peer is unlikely to be the owner of all three.
     cluster.run_script("mkdir d0 d1 d2; for name in d0 d1 d2; do printf removed > $name/f; done")
     leader = get_ring_status(cluster)["leader"]
     members = sorted((f"ring{index}" for index in range(1, 6)), key=lambda name: name == leader)
