@@ -1,6 +1,7 @@
 package namespace_test
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -59,7 +60,18 @@ func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Iden
 	if err != nil {
 		return err
 	}
-	if file, err = peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: file, Directory: directory, Content: version.NewInlineContent([]byte(name))}); err != nil {
+	upload := peer.Tree.NewUpload()
+	defer upload.Close()
+	editor := peer.Tree.Versions.NewFileEditor(version.Content{}, upload)
+	defer editor.Close()
+	if err = editor.WriteAt(ctx, bytes.Repeat([]byte(name), version.MaxInlineSize/len(name)+1), 0); err != nil { // The root of a real frame has no content.
+		return err
+	}
+	content, err := editor.Flush(ctx)
+	if err != nil {
+		return err
+	}
+	if file, err = peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: file, Directory: directory, Content: content, Upload: upload}); err != nil {
 		return err
 	}
 	for _, renamed := range []string{name + ".tmp", name} {
