@@ -81,7 +81,9 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	defer p.abort(nil)
 
 	p.installFaultHook()
-	startHeapTuner()
+	if startHeapTuner(); config.Peer != nil {
+		addSpareProcessors()
+	}
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {
 		p.setPhase(phaseReady)
