@@ -14,7 +14,8 @@ const (
 	// A profile raises the allowance of a task that has used minBackingUseCount of its files.
 	minBackingUseCount = 128
 	// Tasks often read other tiles than their profile's. It gets initialTileWindow of those, and more as the task reads them.
-	initialTileWindow = 3 << 20
+	// It gets only varyingTileWindow if the profile says that they differ, or has seen just one task.
+	initialTileWindow, varyingTileWindow = 3 << 20, 1 << 20
 )
 
 // ListedFile is a file that a load profile expects a task to use.
@@ -53,7 +54,8 @@ type listState struct {
 
 type pendingTiles struct {
 	*file
-	ranges []Range
+	ranges        []Range
+	initialWindow int64
 }
 
 type pendingFile struct {
@@ -122,16 +124,19 @@ func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {
 	if f.class = t.findClass(f); !f.hasDataBlocks() {
 		return proposals
 	}
-	var tiles []Range
+	tiles, tileBytes := pendingTiles{file: f, initialWindow: initialTileWindow}, int64(0)
 	for _, r := range listed.Ranges {
 		if r = newRange(r.Offset, min(r.getEnd(), f.getSize())); r.Length > 0 && r.Offset == 0 {
 			proposals = t.proposeRange(proposals, f, r, 0, Range{})
 		} else if r.Length > 0 {
-			tiles = append(tiles, r)
+			tiles.ranges, tileBytes = append(tiles.ranges, r), tileBytes+r.Length
 		}
 	}
-	if len(tiles) > 0 && len(t.pendingTiles) < maxNodeCount {
-		t.pendingTiles = append(t.pendingTiles, pendingTiles{f, tiles})
+	if 2*listed.VaryingBytes > tileBytes {
+		tiles.initialWindow = varyingTileWindow
+	}
+	if tileBytes > 0 && len(t.pendingTiles) < maxNodeCount {
+		t.pendingTiles = append(t.pendingTiles, tiles)
 	}
 	switch {
 	case len(t.pendingFiles)+len(t.partialFiles) >= maxNodeCount:
@@ -147,8 +152,12 @@ func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {
 
 // proposeTiles appends the next of pendingTiles, as far as the earlier ones have been read.
 func (t *task) proposeTiles(proposals []proposal) []proposal {
-	for ; len(t.pendingTiles) > 0 && 2*t.proposedTileBytes < 2*initialTileWindow+3*t.usedTileBytes && t.getRoom(confidenceHigh) > 0; t.pendingTiles = t.pendingTiles[1:] {
-		if next := t.pendingTiles[0]; next.readBytes == 0 && !next.isProposedWhole {
+	for ; len(t.pendingTiles) > 0 && t.getRoom(confidenceHigh) > 0; t.pendingTiles = t.pendingTiles[1:] {
+		next := t.pendingTiles[0]
+		if 2*t.proposedTileBytes >= 2*next.initialWindow+3*t.usedTileBytes {
+			break
+		}
+		if next.readBytes == 0 && !next.isProposedWhole {
 			next.hasListedTiles = true
 			for _, r := range next.ranges {
 				proposals, t.proposedTileBytes = t.proposeRange(proposals, next.file, r, 0, Range{}), t.proposedTileBytes+r.Length

@@ -10,7 +10,7 @@ import (
 const (
 	// maxTileAmplification is how much larger than its tiles such a file may be, and maxBackedTileAmplification is that for
 	// a task that is expected to read much more.
-	maxTileAmplification, maxBackedTileAmplification = 4, 10
+	maxTileAmplification, maxBackedTileAmplification = 5, 10
 	// A profile has listed all of its tiled files once the task has used settledUseCount other files since the last.
 	settledUseCount = 64
 	// A listed whole file is distant while more than maxPrecedingTiledCount unopened tiled files precede it.
@@ -30,14 +30,6 @@ func (t *task) recordVaryingTiles(f *file, byteCount int64) {
 		t.listedTiledCount, t.settledFileCount = t.listedTiledCount+1, t.usedFileCount+settledUseCount
 	}
 	f.listedTileBytes = byteCount
-}
-
-// getTileLevel returns the share of the allowance that whole files of tiles may waste.
-func (t *task) getTileLevel() confidence {
-	if t.isBacked() {
-		return confidenceMedium
-	}
-	return confidenceLow
 }
 
 // predictTileBytes returns the bytes that the task will read of f if it reads tiles of it, and else zero. Its own reads
@@ -67,9 +59,9 @@ func getWastedTileBytes(f *file) int64 { return max(f.getSize()-predictTileBytes
 // hasRoomForTiles reports whether f can be proposed whole now. If the last pass had room for its waste, the part that will
 // be read may exceed that share.
 func (t *task) hasRoomForTiles(f *file) bool {
-	level, wastedBytes := t.getTileLevel(), getWastedTileBytes(f)
+	level, wastedBytes := confidenceMedium, getWastedTileBytes(f)
 	if wastedBytes < t.maxWastedTileBytes {
-		level++
+		level = confidenceHigh
 	}
 	return wastedBytes <= t.maxWastedTileBytes && t.getRoom(level) >= f.getSize()-f.dataCharge.byteCount
 }
@@ -98,7 +90,7 @@ func (p *plan) planTiledFiles() (isIncomplete bool) {
 		wastedByteCounts[index] = getWastedTileBytes(f)
 	}
 	slices.Sort(wastedByteCounts)
-	room := p.getRoomAfterRefund(p.getTileLevel(), p.tileRefundBytes)
+	room := p.getRoomAfterRefund(confidenceMedium, p.tileRefundBytes)
 	p.maxWastedTileBytes = wholeLength
 	for _, wastedBytes := range wastedByteCounts {
 		if room -= wastedBytes; room < 0 {
@@ -108,7 +100,7 @@ func (p *plan) planTiledFiles() (isIncomplete bool) {
 	}
 	for _, f := range p.tiledFiles {
 		if p.hasRoomForTiles(f) {
-			p.proposeStart(f, f.getSize(), p.getTileLevel()+1)
+			p.proposeStart(f, f.getSize(), confidenceHigh)
 		} else if getWastedTileBytes(f) < p.maxWastedTileBytes {
 			return true
 		}
