@@ -64,6 +64,7 @@ type Client struct {
 	archiveBudget  rpc.RetryBudget // of reconstructions of blocks whose holders are only late
 	searchLimiter  *rate.Limiter
 	searches       searchQueue
+	connector      holderConnector
 	outage         outage
 }
 

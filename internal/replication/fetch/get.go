@@ -240,6 +240,7 @@ func (c *Client) runLoads(ctx context.Context, loads []*load, need swarm.Need) {
 			local = append(local, l)
 		default:
 			remote = append(remote, l)
+			c.recordSlice(l.Request)
 		}
 	}
 	if len(local) == 0 {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
@@ -18,7 +17,8 @@ const (
 	// maxSmallResponseBytes is the size of the largest response whose latency is mostly the holder's.
 	maxSmallResponseBytes = 64 << 10
 	// A holder that has never answered counts as unknownFactor times the typical latency. A dial costs twice that, but only once.
-	unknownFactor = 2
+	// A tile counts it as dialFactor, and leaves it to the background.
+	unknownFactor, dialFactor = 2, 6
 	// backlogLength is the number of requests that a backlogged connection counts as.
 	backlogLength = 4
 	// maxHolderCost is above every result of getHolderCost.
@@ -54,14 +54,17 @@ func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *re
 	return response, err
 }
 
-// getHolderCost orders the holders of hash that are otherwise equal. All readers order those in other zones alike, so that one
+// getHolderCost orders the holders of f that are otherwise equal. All readers order those in other zones alike, so that one
 // holder knows whether the block has entered their zone.
-func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash, openBatch *fetchBatch) int {
-	if holder.Zone != c.Peers.Self.Zone {
+func (c *Client) getHolderCost(holder *peers.Peer, f *fetch, openBatch *fetchBatch) int {
+	if hash := f.Hash; holder.Zone != c.Peers.Self.Zone {
 		return int(binary.LittleEndian.Uint32(holder.ID[len(holder.ID)-4:])^binary.LittleEndian.Uint32(hash[len(hash)-4:])) % maxHolderCost
 	}
 	typical := time.Duration(cmp.Or(c.typicalLatency.Load(), int64(time.Millisecond)))
 	latency, queueLength := cmp.Or(time.Duration(holder.ReadLatency.Load()), unknownFactor*typical), int(holder.PendingReadCount.Load())
+	if f.isAwaitedSlice() && !c.Peers.IsConnected(holder) {
+		queueLength += dialFactor - unknownFactor
+	}
 	if c.Peers.IsBacklogged(holder) {
 		queueLength += backlogLength
 	}
@@ -69,4 +72,19 @@ func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash, openBatch *fetc
 		queueLength += len(openBatch.fetches) / 2
 	}
 	return min(int((latency + time.Duration(queueLength)*typical).Microseconds()), maxHolderCost-1)
+}
+
+func (f *fetch) isAwaitedSlice() bool { return f.mode == replicationpb.ModeAwaited && !f.IsWhole() }
+
+// connectPastSlowHolder dials another holder of the slice f in the background, if the best one so far is slow.
+func (c *Client) connectPastSlowHolder(f *fetch, best *peers.Peer) {
+	if !f.isAwaitedSlice() || best == nil || best.ReadLatency.Load() <= unknownFactor*c.typicalLatency.Load() {
+		return
+	}
+	for _, holder := range c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)) {
+		if holder.Peer != best && holder.Zone == c.Peers.Self.Zone && !holder.IsKnownToBeDown() && !c.Peers.IsConnected(holder.Peer) {
+			c.startDial(holder.Peer)
+			return
+		}
+	}
 }

@@ -12,7 +12,7 @@ type metrics struct {
 	hedgedFetches, corruptFetches, searches                      prometheus.Counter
 	neighborBytes, duplicateBytes                                prometheus.Counter
 	swarmMessages, lateTransfers, offerWaitSeconds, crowdSeconds prometheus.Counter
-	awaitedSlices, awaitedSliceSeconds                           prometheus.Counter
+	awaitedSlices, awaitedSliceSeconds, earlyDials               prometheus.Counter
 	neighborHits, neighborMisses                                 prometheus.Counter
 }
 
@@ -37,6 +37,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		crowdSeconds:        newCounter("crowd_seconds_total", "Time in which this peer left most blocks to other readers, because their holders were in demand."),
 		awaitedSlices:       newCounter("awaited_slice_requests_total", "Requests for slices that a program waited for."),
 		awaitedSliceSeconds: newCounter("awaited_slice_seconds_total", "Time that those requests took."),
+		earlyDials:          newCounter("early_dials_total", "Connections to holders that were opened before a read of slices needed them."),
 		hedgedFetches:       newCounter("hedged_fetches_total", "Requests for blocks that were repeated elsewhere because the answer was late."),
 		corruptFetches:      newCounter("corrupt_fetches_total", "Blocks received that did not match their hashes."),
 		searches:            newCounter("searches_total", "Multicasts for blocks that their published holders lacked."),

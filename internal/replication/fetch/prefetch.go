@@ -34,6 +34,7 @@ func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) (isLo
 			continue
 		}
 		if !c.isLocal(remainder) {
+			c.recordSlice(remainder)
 			for _, l := range c.loads.joinLoads(remainder) {
 				predictions = append(predictions, prediction{l, swarm.PredictNeed(distance), !l.isClaimed.Swap(true)})
 			}

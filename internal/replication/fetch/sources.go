@@ -177,8 +177,9 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 					rank++
 				}
 			}
-			return rank*maxHolderCost + c.getHolderCost(holder.Peer, f.Hash, openBatch)
+			return rank*maxHolderCost + c.getHolderCost(holder.Peer, f, openBatch)
 		})
+		c.connectPastSlowHolder(f, source)
 		target := fetchTarget{source, f.mode}
 		batch := openBatches[target]
 		if batch == nil || len(batch.fetches) == maxHashesPerFetch {

@@ -14,6 +14,8 @@ const (
 	probeInterval = 5 * time.Second
 	// pauseDuration is the silence after which a peer with a stalled call counts as paused.
 	pauseDuration = time.Second
+	// connectionLifetime is below the time after which the transport closes an idle bulk connection.
+	connectionLifetime = 50 * time.Minute
 )
 
 // CallPeer calls target, and records whether it is down.
@@ -38,10 +40,30 @@ func (t *Table) callPeer(ctx context.Context, target *Peer, method *rpc.Method, 
 		t.markDown(target)
 	default:
 		target.isDown.Store(false)
-		target.answerTime.Store(int64(t.GetUptime()))
+		now := t.GetUptime()
+		if target.answerTime.Store(int64(now)); method.Bulk {
+			target.connectionEndTime.Store(int64(now + connectionLifetime))
+		}
 	}
 	return err
 }
+
+// IsConnected reports whether a call of a Bulk method to target probably needs no dial.
+func (t *Table) IsConnected(target *Peer) bool {
+	return target == t.Self || int64(t.GetUptime()) < target.connectionEndTime.Load()
+}
+
+// Connect opens the connection that blocks use. A failure marks target as down.
+func (t *Table) Connect(ctx context.Context, target *Peer) {
+	_ = t.CallPeer(ctx, target, replicationpb.StoreMethod, newProbeRequest(target), &replicationpb.StoreResponse{})
+}
+
+func newProbeRequest(target *Peer) *replicationpb.StoreRequest {
+	return &replicationpb.StoreRequest{Target: target.ID[:]}
+}
+
+// IsKnownToBeDown is Table.IsDown without a probe.
+func (p *Peer) IsKnownToBeDown() bool { return p.isDown.Load() }
 
 // HasAnsweredSince reports whether target is this peer, or has answered a call after the given uptime.
 func (t *Table) HasAnsweredSince(target *Peer, since time.Duration) bool {
@@ -69,6 +91,7 @@ func (t *Table) markDown(target *Peer) {
 	if !target.isDown.Swap(true) {
 		target.nextProbeTime.Store(int64(now + minimumBackoff)) // a single broken connection is soon forgotten
 	}
+	target.connectionEndTime.Store(0)
 	target.ReadBackoff.RecordFailure(now)
 	target.WriteBackoff.RecordFailure(now)
 	t.overlay.ReportFailure(target.Address)
@@ -84,7 +107,7 @@ func (t *Table) startProbe(target *Peer) {
 		ctx, cancel := context.WithTimeout(t.lifetime, probeInterval)
 		defer cancel()
 		startTime := time.Now()
-		err := t.transport.Call(ctx, target.Address, replicationpb.StoreMethod, &replicationpb.StoreRequest{Target: target.ID[:]}, &replicationpb.StoreResponse{})
+		err := t.transport.Call(ctx, target.Address, replicationpb.StoreMethod, newProbeRequest(target), &replicationpb.StoreResponse{})
 		switch {
 		case err == nil:
 			target.isDown.Store(false)

@@ -37,6 +37,8 @@ type Peer struct {
 	PendingReadCount atomic.Int32
 	// ReadLatency is the mean time in which it answers a small one, or zero if it has answered none.
 	ReadLatency atomic.Int64
+	// IsDialing is set while a dial runs for which no read waits.
+	IsDialing atomic.Bool
 	// IsAlwaysOn is what the peer last said of itself.
 	IsAlwaysOn atomic.Bool
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
@@ -46,6 +48,7 @@ type Peer struct {
 
 	isDown                    atomic.Bool
 	nextProbeTime, answerTime atomic.Int64 // uptimes
+	connectionEndTime         atomic.Int64 // the uptime until which its bulk connection is probably open
 	bulkCalls                 bulkCalls
 }
 
