@@ -11,10 +11,8 @@ import (
 const (
 	blockSize   = blockslice.MaxBlockSize
 	threadCount = 4
-	// readDuration is the time in which a task opens a file, or reads a block.
-	readDuration = 400 * time.Microsecond
-	rootCharge   = 8 << 10
-	tileCount    = 8
+	rootCharge  = 8 << 10
+	tileCount   = 8
 )
 
 type phase int
@@ -127,7 +125,11 @@ func (p *modelPeer) startTask(files []*file, isSparse bool, onEnd func()) *task 
 }
 
 func (k *task) getRoom(eighths int) int {
-	return min(max(k.readBytes/3, min(4<<20+3*k.hitBytes, 24<<20)), 192<<20)/8*eighths - k.aheadBytes
+	startLimit := 24 << 20
+	if !k.isSparse && k.endTimes[texturePhase] > 0 {
+		startLimit = 80 << 20
+	}
+	return min(max(k.readBytes/3, min(4<<20+3*k.hitBytes, startLimit)), *windowMiB<<20)/8*eighths - k.aheadBytes
 }
 
 // predict proposes roots in batches, and the data of the files whose roots have arrived.
@@ -167,8 +169,11 @@ func (k *task) proposeBlocks(f *taskFile, endIndex, bytesAhead, eighths int) {
 }
 
 func (k *task) readBlock(b *block, done func()) {
-	clock := k.peer.clock
-	k.peer.loadBlock(b, swarm.Need{Urgency: swarm.Awaited}, func() { clock.runAt(clock.now+readDuration, done) })
+	cost := time.Duration(b.size) * *readCost >> 30
+	if b.request.BlockSize == 0 {
+		cost += *fileCost
+	}
+	k.peer.loadBlock(b, swarm.Need{Urgency: swarm.Awaited}, func() { k.peer.clock.runAt(k.peer.compute(cost), done) })
 }
 
 func (k *task) openNextFile() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,15 +32,18 @@ var (
 	flagSettings   modelSettings
 	limitsDownlink = flag.Bool("limit-downlink", false, "limit what a peer receives, and not only what it sends")
 	messageCost    = flag.Duration("message-cost", 200*time.Microsecond, "processor time of a message, at each end")
-	gibibyteCost   = flag.Duration("gibibyte-cost", 12*time.Second, "processor time of a GiB, at each end")
+	gibibyteCost   = flag.Duration("gibibyte-cost", 9*time.Second, "processor time of a GiB, at each end")
+	readCost       = flag.Duration("read-cost", 7*time.Second, "processor time in which a task reads a GiB through the mount")
+	fileCost       = flag.Duration("file-cost", time.Millisecond, "processor time in which a task opens a file")
+	windowMiB      = flag.Int("window-mib", 64, "the most that a task predicts")
 	predictsCaches = flag.Bool("predict-caches", false, "a task of the farm prefetches its caches while it reads tiles")
 )
 
 type modelSettings struct {
-	seed                                           uint64
-	peerCount, readerCount, zoneCount, shotMiB     int
-	farmRoundCount                                 int
-	stolenShare, slowProcessorShare, slowLinkShare float64
+	seed                                                        uint64
+	peerCount, readerCount, zoneCount, shotMiB                  int
+	farmRoundCount                                              int
+	stolenShare, stolenSigma, slowProcessorShare, slowLinkShare float64
 }
 
 func init() {
@@ -51,6 +55,7 @@ func init() {
 	flag.IntVar(&s.shotMiB, "shot-mib", 1024, "size of a shot's textures and caches")
 	flag.IntVar(&s.farmRoundCount, "farm-rounds", 0, "sparse tasks that each reader starts, 15 s apart; 0 runs a crowd")
 	flag.Float64Var(&s.stolenShare, "stolen", 0.1, "share of the processor time that the hosts steal")
+	flag.Float64Var(&s.stolenSigma, "stolen-sigma", 0, "sigma of a log-normal factor of each peer's stolen share, which stays below 60%")
 	flag.Float64Var(&s.slowProcessorShare, "slow-processors", 0, "share of the peers whose hosts steal 60% of the processor time")
 	flag.Float64Var(&s.slowLinkShare, "slow-links", 0, "share of the peers with a tenth of the link rate; the report omits them")
 }
@@ -128,6 +133,9 @@ func (m *model) addPeer(zone int, zoneUplink *resource) {
 		machine: machine{clock: &m.eventQueue, stolenShare: m.stolenShare, linkSpeed: 1, zone: zone, zoneUplink: zoneUplink, connectTimes: map[*machine]time.Duration{}},
 		model:   m, peer: &peers.Peer{}, scheduler: swarm.NewScheduler[*modelLoad](m.random), popularity: swarm.NewPopularity(fmt.Sprint(zone), m.random), wakeTime: swarm.Never,
 		isCached: map[swarm.Key]bool{}, loads: map[swarm.Key]*modelLoad{}, pendingCounts: map[*modelPeer]int{}, latencies: map[*modelPeer]time.Duration{},
+	}
+	if m.stolenSigma > 0 {
+		p.stolenShare = min(m.stolenShare*math.Exp(m.stolenSigma*m.random.NormFloat64()), 0.6)
 	}
 	if draw := m.random.Float64(); draw < m.slowProcessorShare {
 		p.stolenShare = 0.6
