@@ -139,6 +139,8 @@ type directoryUse struct {
 	enteredNames [2]string
 	// isListedByTask is set once the task has listed it, and wasPredicted if it was loaded before the task entered it.
 	isListedByTask, wasPredicted bool
+	// hasNextKind is set if it probably has another kind of the task's files.
+	hasNextKind bool
 }
 
 func newTask(p *Predictor, key TaskKey) *task {

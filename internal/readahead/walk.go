@@ -135,6 +135,9 @@ type plan struct {
 	// isSecondSweep selects the files whose suffixes are not recent.
 	isSecondSweep             bool
 	visitCount, maxVisitCount int
+	// otherSuffixCount counts the files that the second sweep has selected. isNextKind is set during planNextKinds.
+	otherSuffixCount int
+	isNextKind       bool
 	// loadingCount of the visited files are not loaded yet.
 	loadingCount int
 	// usedCount and unusedCount count the files with recent suffixes that the first sweep has visited.
@@ -210,6 +213,7 @@ func (p *plan) planWalk() {
 	if !p.isOutOfRoom && p.usedFileCount > 0 {
 		p.isSecondSweep, p.visitCount = true, 0
 		p.sweepOutward(start, top)
+		p.planNextKinds(top)
 	}
 }
 
@@ -226,7 +230,7 @@ func (p *plan) sweepOutward(start, top *directory) *directory {
 	}
 	for child := last; child != top && child.parent != nil && !p.isOutOfRoom; child = child.parent {
 		d := child.parent
-		if !d.isListedByTask && !d.isSharedWith(child.useCount) {
+		if !d.isListedByTask && !p.isExpected(d) && !d.isSharedWith(child.useCount) {
 			if p.requestRoot(&d.item) && d.node.Root.Content.Size == 1 || d.hasManyUsedSiblings() {
 				continue
 			}
@@ -285,7 +289,7 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 		return
 	}
 	if d == p.top {
-		p.isLikely = d.isUsedThroughout() || p.isDense()
+		p.isLikely = d.isUsedThroughout() || p.isDense() || p.isExpected(d)
 	}
 	if p.usedFileCount > 0 && (d == p.top || p.isLikely || !d.enterTime.IsZero()) {
 		p.visitEntries(d, func(entry version.Entry) {
@@ -337,6 +341,9 @@ func (p *plan) visitFile(d *directory, entry version.Entry) {
 	if p.isRecentSuffix(suffix) == p.isSecondSweep || p.isSecondSweep && p.top.usedFileCount < minUsesForAnySuffix && d.usedFileCount == 0 {
 		return
 	}
+	if p.isSecondSweep {
+		p.otherSuffixCount++
+	}
 	if f != nil && f.isFound {
 		p.usedCount++
 	} else {
@@ -366,6 +373,9 @@ func (p *plan) proposeData(f *file, level confidence) bool {
 	}
 	p.addTiledFile(f)
 	length := p.predictLength(f)
+	if p.isNextKind && !f.class.getPattern().isKnown && f.getSize() <= maxNextKindFileSize {
+		length = f.getSize()
+	}
 	if length > minSequentialBytes && p.isScattered {
 		length = min(length, f.proposedLength+roundDownToBlock(minClassWindow+2*f.class.openedBytes-f.class.unopenedBytes))
 	}
