@@ -17,10 +17,13 @@ func (c *Client) fetchFromNeighbor(source *peers.Peer, fetches []*fetch, message
 	defer cancel()
 	for remaining := fetches; len(remaining) > 0; message = nil {
 		request := replicationpb.NewFetchRequest(sliceutil.Map(remaining, func(f *fetch) blockslice.Request { return f.Request }), replicationpb.ModeNeighbor)
-		request.SwarmMessage = message
+		request.SwarmMessage, request.Reader = message, c.Peers.Self.Encoded
 		response, err := c.callFetch(ctx, source, request)
 		if err != nil {
 			break
+		}
+		if response.SwarmMessage != nil {
+			_, _ = c.swarm.handleMessage(ctx, nil, response.SwarmMessage) // It may be lost.
 		}
 		var deferred []*fetch
 		for index, f := range remaining {

@@ -47,7 +47,8 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 	response := &replicationpb.FetchResponse{Results: make([]*replicationpb.FetchResult, len(requests))}
 	mode := replicationpb.FetchMode(message.Mode)
 	// A reader that uses another mode runs an earlier release, which offers no blocks.
-	if reader := s.Peers.DecodeOptionalPeer(message.Reader); reader != nil && (mode.MayDecline() || mode == replicationpb.ModeServe) {
+	reader := s.Peers.DecodeOptionalPeer(message.Reader)
+	if reader != nil && (mode.MayDecline() || mode == replicationpb.ModeServe) {
 		demand := s.recordReader(reader, requests, mode, results)
 		response.Readers = sliceutil.Map(demand.Readers, func(named *peers.Peer) *replicationpb.Contact { return named.Encoded })
 		response.RecentRequestCount = uint32(demand.RequestCount)
@@ -84,6 +85,9 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 	if mode != replicationpb.ModeRepair && mode != replicationpb.ModeThrottledRepair {
 		s.Throttle.RecordForeground(size)
 		s.metrics.servedBytes.Add(float64(size))
+	}
+	if mode == replicationpb.ModeNeighbor {
+		response.SwarmMessage = s.client.swarm.takeMessage(reader)
 	}
 	return response, nil
 }

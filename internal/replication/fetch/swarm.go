@@ -32,8 +32,10 @@ type event func(now time.Duration)
 // swarmDriver gives a swarm.Scheduler its clock and its network. One goroutine owns the scheduler. It applies all queued
 // events, and then plans once.
 type swarmDriver struct {
-	client    *Client
-	scheduler *swarm.Scheduler[*load]
+	client *Client
+	// schedulerMu is held by the goroutine while it uses scheduler. Others only try to lock it.
+	schedulerMu sync.Mutex
+	scheduler   *swarm.Scheduler[*load]
 	// These are of the last plan.
 	planTime    time.Duration
 	awaitsOffer bool
@@ -105,6 +107,7 @@ func (d *swarmDriver) runLoop() {
 			return
 		}
 		events = d.takeEvents(events[:0])
+		d.schedulerMu.Lock()
 		now := c.Peers.GetUptime()
 		for _, apply := range events {
 			apply(now)
@@ -112,6 +115,7 @@ func (d *swarmDriver) runLoop() {
 		clear(events)
 		plan := d.scheduler.GetPlan(now)
 		d.recordPlan(now, plan)
+		d.schedulerMu.Unlock()
 		if plan.WakeTime < wakeTime {
 			wakeTime = plan.WakeTime
 			timer.Reset(wakeTime - now)
@@ -262,6 +266,16 @@ func (d *swarmDriver) recordHolderAnswer(declined []*load, mode replicationpb.Fe
 
 func (d *swarmDriver) recordTileLatency(latency time.Duration) {
 	d.postEvent(idleEventDelay, func(now time.Duration) { d.scheduler.RecordAwaitedSlice(now, latency) })
+}
+
+// takeMessage returns what is queued for reader, or nil. It never waits.
+func (d *swarmDriver) takeMessage(reader *peers.Peer) *replicationpb.SwarmMessage {
+	if reader == nil || !d.schedulerMu.TryLock() {
+		return nil
+	}
+	message := d.scheduler.TakeMessage(d.client.Peers.GetUptime(), reader)
+	d.schedulerMu.Unlock()
+	return d.encodeMessage(message)
 }
 
 // encodeMessage returns nil for a message without a peer.

@@ -513,7 +513,7 @@ type FetchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
-	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader to others
+	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader to others, or a neighbor may answer with a swarm_message
 	// Both are empty, or have an element for each hash. A peer may ignore them, and send whole blocks.
 	LeafSets      []uint64      `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
 	BlockSizes    []uint32      `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
@@ -608,6 +608,7 @@ type FetchResponse struct {
 	PurgeToken         *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`
 	Readers            []*Contact             `protobuf:"bytes,3,rep,name=readers,proto3" json:"readers,omitempty"`                                                    // other readers of the requested blocks
 	RecentRequestCount uint32                 `protobuf:"varint,4,opt,name=recent_request_count,json=recentRequestCount,proto3" json:"recent_request_count,omitempty"` // of the most popular of them, within about 200 ms
+	SwarmMessage       *SwarmMessage          `protobuf:"bytes,20,opt,name=swarm_message,json=swarmMessage,proto3" json:"swarm_message,omitempty"`                     // saves a replication.Swarm to the reader
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -668,6 +669,13 @@ func (x *FetchResponse) GetRecentRequestCount() uint32 {
 		return x.RecentRequestCount
 	}
 	return 0
+}
+
+func (x *FetchResponse) GetSwarmMessage() *SwarmMessage {
+	if x != nil {
+		return x.SwarmMessage
+	}
+	return nil
 }
 
 type FetchResult struct {
@@ -1914,13 +1922,14 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\vblock_sizes\x18\x05 \x03(\rR\n" +
 	"blockSizes\x12#\n" +
 	"\rignores_cache\x18\x06 \x01(\bR\fignoresCache\x12E\n" +
-	"\rswarm_message\x18\a \x01(\v2 .pumalo.replication.SwarmMessageR\fswarmMessage\"\xe9\x01\n" +
+	"\rswarm_message\x18\a \x01(\v2 .pumalo.replication.SwarmMessageR\fswarmMessage\"\xb0\x02\n" +
 	"\rFetchResponse\x129\n" +
 	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\x12$\n" +
 	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
 	"purgeToken\x88\x01\x01\x125\n" +
 	"\areaders\x18\x03 \x03(\v2\x1b.pumalo.replication.ContactR\areaders\x120\n" +
-	"\x14recent_request_count\x18\x04 \x01(\rR\x12recentRequestCountB\x0e\n" +
+	"\x14recent_request_count\x18\x04 \x01(\rR\x12recentRequestCount\x12E\n" +
+	"\rswarm_message\x18\x14 \x01(\v2 .pumalo.replication.SwarmMessageR\fswarmMessageB\x0e\n" +
 	"\f_purge_token\"\xf8\x01\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
@@ -2079,18 +2088,19 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	11, // 4: pumalo.replication.FetchRequest.swarm_message:type_name -> pumalo.replication.SwarmMessage
 	10, // 5: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
 	1,  // 6: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
-	8,  // 7: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
-	1,  // 8: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
-	1,  // 9: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	17, // 10: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	17, // 11: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	1,  // 12: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	27, // 13: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 7: pumalo.replication.FetchResponse.swarm_message:type_name -> pumalo.replication.SwarmMessage
+	8,  // 8: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
+	1,  // 9: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
+	1,  // 10: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
+	17, // 11: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	17, // 12: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	1,  // 13: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	27, // 14: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }

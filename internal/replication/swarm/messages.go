@@ -11,19 +11,28 @@ import (
 )
 
 const (
-	// These are the least times between two messages to one neighbor. One that goes with a request costs nothing.
-	urgentMessageInterval = 250 * time.Microsecond
-	crowdMessageInterval  = 12 * time.Millisecond // of urgent ones in a crowd
-	messageInterval       = 100 * time.Millisecond
+	// tickInterval is the time between two examinations of all wants that are not due.
+	tickInterval = 100 * time.Millisecond
+	// Each message adds messageWeight to a backlog that time drains. Above maxMessageBacklog, they leave as in a crowd.
+	// A reader that is behind a crowd sees no sign of it, and is the one that can least afford them.
+	messageWeight, maxMessageBacklog = 10 * time.Millisecond, 500 * time.Millisecond
 
 	// MaxMessageCount limits the wants of one message, and its offers.
 	MaxMessageCount = 4096
-	// maxAttachedCount limits both together in a message that goes with a request.
+	// maxAttachedCount limits both together in a message that goes with a request or an answer.
 	maxAttachedCount = 512
 
 	// A neighbor's want is kept for one to two generations. Each ends after interestLifetime or maxInterestCount blocks.
 	interestLifetime = 10 * time.Second
 	maxInterestCount = 1 << 14
+)
+
+// messageIntervals are the least times between two messages to one neighbor. One that goes with a request or an answer costs nothing.
+type messageIntervals struct{ urgent, later time.Duration }
+
+var (
+	quietIntervals = messageIntervals{250 * time.Microsecond, tickInterval}
+	crowdIntervals = messageIntervals{20 * time.Millisecond, 2 * tickInterval}
 )
 
 // Key identifies a whole block, or one slice. A collision costs a request that finds nothing.
@@ -58,13 +67,13 @@ type outbox struct {
 }
 
 // takeMessages returns the messages that are due, and the time of the next.
-func (t *neighborTable) takeMessages(now, urgentInterval time.Duration) (messages []Message, nextTime time.Duration) {
+func (t *neighborTable) takeMessages(now time.Duration, intervals messageIntervals) (messages []Message, nextTime time.Duration) {
 	nextTime = Never
 	for _, n := range t.slots {
 		// All messages that are not urgent leave at the same instants, which wakes this peer least often.
-		dueTime := (n.sendTime + messageInterval/2).Truncate(messageInterval) + messageInterval
+		dueTime := (n.sendTime + intervals.later/2).Truncate(intervals.later) + intervals.later
 		if n.hasUrgentOffer || len(n.urgentWants) > 0 {
-			dueTime = n.sendTime + urgentInterval
+			dueTime = n.sendTime + intervals.urgent
 		}
 		switch {
 		case n.countEntries() == 0:
@@ -72,9 +81,27 @@ func (t *neighborTable) takeMessages(now, urgentInterval time.Duration) (message
 			nextTime = min(nextTime, dueTime)
 		default:
 			messages = append(messages, n.takeMessage(now))
+			t.backlogEndTime = min(max(t.backlogEndTime, now)+messageWeight, now+2*maxMessageBacklog)
 		}
 	}
 	return messages, nextTime
+}
+
+// TakeMessage returns what is queued for peer, to go with the answer to its request. The result has no Peer if there is nothing.
+func (s *Scheduler[Item]) TakeMessage(now time.Duration, peer *peers.Peer) Message {
+	for _, n := range s.neighbors.slots {
+		if n.peer == peer {
+			return n.takeAttachedMessage(now)
+		}
+	}
+	return Message{}
+}
+
+func (n *neighbor) takeAttachedMessage(now time.Duration) Message {
+	if count := n.countEntries(); count == 0 || count > maxAttachedCount {
+		return Message{}
+	}
+	return n.takeMessage(now)
 }
 
 func (n *neighbor) takeMessage(now time.Duration) Message {
@@ -83,11 +110,11 @@ func (n *neighbor) takeMessage(now time.Duration) Message {
 	return message
 }
 
-func (p *planner[Item]) getUrgentInterval() time.Duration {
-	if p.spread > 0 && p.crowd.isLarge {
-		return crowdMessageInterval
+func (p *planner[Item]) getMessageIntervals() messageIntervals {
+	if p.spread > 0 && p.crowd.isLarge || p.neighbors.backlogEndTime > p.now+maxMessageBacklog {
+		return crowdIntervals
 	}
-	return urgentMessageInterval
+	return quietIntervals
 }
 
 func (o *outbox) countEntries() int { return len(o.urgentWants) + len(o.laterWants) + len(o.offers) }

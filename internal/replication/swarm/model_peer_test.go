@@ -137,7 +137,11 @@ func (p *modelPeer) runTransfer(transfer *swarm.Transfer[*modelLoad]) {
 			source.handleMessage(p, transfer.Message)
 		}
 		found := slices.DeleteFunc(slices.Clone(transfer.Items), func(l *modelLoad) bool { return !source.hasBlock(l.block) })
-		source.sendMessage(&p.machine, sumLoadBytes(found), func() {
+		reply := source.scheduler.TakeMessage(p.clock.now, p.peer)
+		source.sendMessage(&p.machine, sumLoadBytes(found)+44*len(reply.Wants)+8*len(reply.Offers), func() {
+			if reply.Peer != nil {
+				p.handleMessage(source, reply)
+			}
 			for _, l := range found {
 				p.finishLoad(l)
 			}

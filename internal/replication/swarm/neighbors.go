@@ -69,6 +69,8 @@ func (n *neighbor) adjustBudget(size int, queueingDelay time.Duration) {
 type neighborTable struct {
 	slots   []*neighbor
 	sources neighborSet
+	// backlogEndTime is when the backlog of sent messages has drained.
+	backlogEndTime time.Duration
 }
 
 func (t *neighborTable) iterate(set neighborSet) iter.Seq[*neighbor] {

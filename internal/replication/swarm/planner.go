@@ -48,7 +48,7 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 	case w.urgency == Later && w.size < maxTransferBytes && spread == 0 && p.awaitsBatchRoom:
 	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
 	case hasBudget || spread > 0 && w.offeredBy == 0 && !p.isSeeding():
-		probeDelay := p.window.getProbeDelay() + p.getUrgentInterval()
+		probeDelay := p.window.getProbeDelay() + p.getMessageIntervals().urgent
 		if spread > 0 && w.urgency > Later && !w.isFollower {
 			w.isFollower = p.interests.getNeighbors(w.request) != 0
 		}

@@ -252,7 +252,7 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 	}
 	isTick := now >= s.tickTime
 	if isTick {
-		s.tickTime = now.Truncate(messageInterval) + messageInterval
+		s.tickTime = now.Truncate(tickInterval) + tickInterval
 		s.laterWants.compact(false)
 	}
 	for index, w := range s.laterWants.wants {
@@ -271,12 +271,12 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 		p.WakeTime = min(p.WakeTime, s.tickTime)
 	}
 	for _, t := range p.Transfers {
-		if t.neighbor != nil && t.neighbor.countEntries() > 0 && t.neighbor.countEntries() <= maxAttachedCount {
-			t.Message = t.neighbor.takeMessage(now)
+		if t.neighbor != nil {
+			t.Message = t.neighbor.takeAttachedMessage(now)
 		}
 	}
 	var flushTime time.Duration
-	p.Messages, flushTime = s.neighbors.takeMessages(now, p.getUrgentInterval())
+	p.Messages, flushTime = s.neighbors.takeMessages(now, p.getMessageIntervals())
 	p.WakeTime = min(p.WakeTime, flushTime, s.getNextLateTime())
 	return p.Plan
 }

@@ -19,6 +19,9 @@ const (
 	// Only a crowd that has shown largeCrowdRequestCount shares its small and awaited blocks by offers. Each of those waits for
 	// two messages, which costs a few readers much more than asking the holders.
 	largeCrowdRequestCount = 8
+	// A large crowd keeps minSpread until maxQuietAnswerCount answers in a row have shown no demand. The first readers of each
+	// block get such answers too, and without a spread they would ask the holders for their whole window.
+	maxQuietAnswerCount = 16
 	// crowdLifetime is how long the spread outlasts the last sign of a crowd.
 	crowdLifetime = 2 * time.Second
 
@@ -38,8 +41,9 @@ const (
 
 // crowd is what this peer knows of how many others read the same blocks.
 type crowd struct {
-	spread, endTime time.Duration
-	isLarge         bool
+	spread, endTime  time.Duration
+	isLarge          bool
+	quietAnswerCount int
 	// seedLimit bounds the blocks at holders for which no program waits. Each costs a connection, and few are needed.
 	seedLimit int
 }
@@ -69,9 +73,16 @@ func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, requestCount i
 	default:
 		c.seedLimit = max(c.seedLimit/2, minSeedLimit)
 	}
-	if c.spread = c.getSpread(now); isHot {
+	c.spread, c.quietAnswerCount = c.getSpread(now), c.quietAnswerCount+1
+	switch {
+	case isHot:
 		c.spread, c.endTime = min(max(2*c.spread, minSpread, time.Duration(requestCount)*spreadPerRequest), maxSpread), now+crowdLifetime
-	} else if c.spread /= 2; c.spread < minSpread {
+		c.quietAnswerCount = 0
+	case c.spread/2 >= minSpread:
+		c.spread /= 2
+	case c.isLarge && c.quietAnswerCount < maxQuietAnswerCount:
+		c.spread = minSpread
+	default:
 		c.spread = 0
 	}
 }
