@@ -215,6 +215,7 @@ func (p *plan) planWalk() {
 		p.sweepOutward(start, top)
 		p.planNextKinds(top)
 	}
+	p.top, p.isNextKind = nil, false // What follows in this pass may not use the walk's reserve.
 }
 
 // sweepOutward visits start, and then those above it up to top. If top is nil, it returns the last that qualifies.
