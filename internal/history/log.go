@@ -254,7 +254,7 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 			nodes, err = w.readVersions(ctx, current.identity, index, current.since.Index, historyPageSize)
 			if err == nil && isLastOfIdentity && len(nodes) > 0 && nodes[0].Pointer.Index > current.since.Index {
 				var isRetained bool
-				if isRetained, err = w.hasRetainedIndex(ctx, nodes[0].Pointer.Index, index); !isRetained {
+				if isRetained, err = w.hasRetainedIndex(ctx, current.identity, nodes[0].Pointer.Index, index); !isRetained {
 					nodes[0].Root = nil // The ring has forgotten when the binding ended, and this version is from after that.
 				}
 			}
@@ -279,10 +279,10 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 // under another name.
 func (w *logWalker) dropForeignPending(ctx context.Context) error {
 	since := w.previous.since.Index
-	if isRetained, err := w.hasRetainedIndex(ctx, since, since); isRetained || err != nil || w.pending.Pointer.Index >= since {
+	if isRetained, err := w.hasRetainedIndex(ctx, w.pending.Identity, since, since); isRetained || err != nil || w.pending.Pointer.Index >= since {
 		return err
 	}
-	isForeign, err := w.hasRetainedIndex(ctx, w.pending.Pointer.Index, since-1)
+	isForeign, err := w.hasRetainedIndex(ctx, w.pending.Identity, w.pending.Pointer.Index, since-1)
 	if isForeign {
 		w.pending = tree.Node{}
 	}

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	snapshotKeyPrefix     = "snapshot/"
-	snapshotFormatVersion = 1
+	snapshotKeyPrefix         = "snapshot/"
+	snapshotFormatVersion     = 1
+	pathSnapshotFormatVersion = 2
 	// maxSnapshotsPerUser keeps the ring's coordination state small. No limit is shared, so no user can block another.
 	maxSnapshotsPerUser = 1000
 )
@@ -30,13 +31,20 @@ func hasSnapshotNameSyntax(name string) bool {
 	return utf8.RuneCountInString(name) <= 63 && snapshotNamePattern.MatchString(name)
 }
 
-// Snapshot is a named commit index, which is retained until the snapshot is deleted.
+// Snapshot is a named commit index, which is retained until the snapshot is deleted or expires.
 type Snapshot struct {
 	Name       string
 	Index      id.CommitIndex
 	CreateTime time.Time
 	UID        uint32
 	Author     string
+	// Creator has the user's groups at the creation. It is nil if an earlier release has created the snapshot.
+	Creator *namespace.Credentials
+	// Path is all that the snapshot retains, and "/" for the whole tree. ExpiryTime is zero if it never expires.
+	Path       string
+	ExpiryTime time.Time
+
+	scope *snapshotScope // nil for the whole tree
 }
 
 // snapshotValue is the value of a snapshot's ring record; see docs/formats/records.md.
@@ -44,6 +52,25 @@ type snapshotValue struct {
 	FormatVersion int    `json:"format_version"`
 	UID           uint32 `json:"uid"`
 	Author        string `json:"author"`
+	// Groups starts with the primary one.
+	Groups     []uint32       `json:"groups,omitempty"`
+	TimeToLive time.Duration  `json:"time_to_live_nanoseconds,omitempty"`
+	Scope      *snapshotScope `json:"scope,omitempty"`
+}
+
+func (v snapshotValue) describe(record pointer.Record) Snapshot {
+	snapshot := Snapshot{Name: strings.TrimPrefix(record.Key, snapshotKeyPrefix), Index: record.PinnedIndex, CreateTime: record.Time, UID: v.UID, Author: v.Author,
+		Path: "/", scope: v.Scope}
+	if len(v.Groups) > 0 {
+		snapshot.Creator = &namespace.Credentials{UID: v.UID, GID: v.Groups[0], Groups: v.Groups[1:]}
+	}
+	if v.TimeToLive != 0 {
+		snapshot.ExpiryTime = record.Time.Add(v.TimeToLive)
+	}
+	if v.Scope != nil {
+		snapshot.Path, snapshot.Index = string(v.Scope.Path), v.Scope.CommitIndex
+	}
+	return snapshot
 }
 
 func decodeSnapshot(record pointer.Record) (Snapshot, error) {
@@ -51,11 +78,14 @@ func decodeSnapshot(record pointer.Record) (Snapshot, error) {
 	if err := json.Unmarshal(record.Value, &value); err != nil {
 		return Snapshot{}, errkind.Corrupt.Errorf("decode ring record %q: %w", record.Key, err)
 	}
-	if err := record.CheckFormatVersion(value.FormatVersion, snapshotFormatVersion); err != nil {
+	supportedVersion := snapshotFormatVersion
+	if value.Scope != nil {
+		supportedVersion = pathSnapshotFormatVersion
+	}
+	if err := record.CheckFormatVersion(value.FormatVersion, supportedVersion); err != nil {
 		return Snapshot{}, err
 	}
-	name := strings.TrimPrefix(record.Key, snapshotKeyPrefix)
-	return Snapshot{Name: name, Index: record.PinnedIndex, CreateTime: record.Time, UID: value.UID, Author: value.Author}, nil
+	return value.describe(record), nil
 }
 
 func checkSnapshotName(name string) error {
@@ -70,40 +100,96 @@ func checkSnapshotName(name string) error {
 	return nil
 }
 
-// CreateSnapshot names index. It fails with errkind.Exists if the name is in use.
+// CreateSnapshot names the whole tree of index, for good. It fails with errkind.Exists if the name is in use.
 func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, index id.CommitIndex) (Snapshot, error) {
-	if err := checkSnapshotName(name); err != nil {
+	if _, err := h.checkNewSnapshot(ctx, credentials, name, index); err != nil {
 		return Snapshot{}, err
+	}
+	return h.commitSnapshot(ctx, credentials, name, pointer.RecordWrite{PinnedIndex: index}, nil, nil)
+}
+
+// CreatePathSnapshot is CreateSnapshot for the request's path, which the caller must be able to read. The snapshot is deleted after
+// timeToLive, unless that is zero.
+func (h *History) CreatePathSnapshot(ctx context.Context, request Request, name string, index id.CommitIndex, timeToLive time.Duration) (snapshot Snapshot, err error) {
+	if timeToLive < 0 {
+		return snapshot, errkind.Invalid.Errorf("the time to live is %s, expected at least 0", timeToLive)
+	}
+	var ownMemberCount int
+	err = request.runStep(ctx, func(ctx context.Context) (err error) {
+		ownMemberCount, err = h.checkNewSnapshot(ctx, request.Credentials, name, index)
+		return err
+	})
+	if err != nil {
+		return snapshot, err
+	}
+	scope, values, err := h.buildScope(ctx, request, index)
+	if err != nil {
+		return snapshot, err
+	}
+	if ownMemberCount+scope.getMemberCount() > maxScopeMembersPerUser {
+		return snapshot, errkind.TooLarge.Errorf("the snapshots of paths by user %q would have more than %d entries in all, which is the limit; delete one first",
+			request.Credentials.User, maxScopeMembersPerUser)
+	}
+	err = request.runStep(ctx, func(ctx context.Context) (err error) {
+		snapshot, err = h.commitSnapshot(ctx, request.Credentials, name, pointer.RecordWrite{PinnedIndex: index, TimeToLive: timeToLive}, scope, values)
+		return err
+	})
+	return snapshot, err
+}
+
+// checkNewSnapshot returns the number of identities in the scopes of the user's snapshots.
+func (h *History) checkNewSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, index id.CommitIndex) (ownMemberCount int, err error) {
+	if err := checkSnapshotName(name); err != nil {
+		return 0, err
 	}
 	records, err := h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix, false)
 	ownCount := 0
 	for _, record := range records {
 		if existing, _ := decodeSnapshot(record); existing.Name == name {
-			return Snapshot{}, errkind.Exists.Errorf("snapshot %q exists already; its creator, %q, or root can delete it", name, existing.Author)
+			return 0, errkind.Exists.Errorf("snapshot %q exists already; its creator, %q, or root can delete it", name, existing.Author)
 		} else if existing.UID == credentials.UID {
-			ownCount++
+			ownCount, ownMemberCount = ownCount+1, ownMemberCount+existing.scope.getMemberCount()
 		}
 	}
 	switch {
 	case err != nil:
-		return Snapshot{}, err
+		return 0, err
 	case ownCount >= maxSnapshotsPerUser:
-		return Snapshot{}, newSnapshotLimitError(credentials)
+		return 0, newSnapshotLimitError(credentials)
 	case index == 0:
-		return Snapshot{}, errkind.Invalid.Errorf("the cluster had no commit at that time")
+		return 0, errkind.Invalid.Errorf("the cluster had no commit at that time")
 	}
-	value, err := json.Marshal(snapshotValue{snapshotFormatVersion, credentials.UID, credentials.User})
-	if err != nil {
+	return ownMemberCount, nil
+}
+
+// commitSnapshot takes the PinnedIndex and TimeToLive from pin. scope is nil for the whole tree, and otherwise has scopeValues.
+func (h *History) commitSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, pin pointer.RecordWrite,
+	scope *snapshotScope, scopeValues []pointer.Scope,
+) (Snapshot, error) {
+	value := snapshotValue{FormatVersion: snapshotFormatVersion, UID: credentials.UID, Author: credentials.User,
+		Groups: append([]uint32{credentials.GID}, credentials.Groups...), TimeToLive: pin.TimeToLive, Scope: scope}
+	write := pin
+	if write.Key = snapshotKeyPrefix + name; scope != nil {
+		value.FormatVersion, write.PinnedIndex = pathSnapshotFormatVersion, 0
+	}
+	var scopeWrites []pointer.RecordWrite
+	for position, key := range scope.listKeys() {
+		pin.Key, pin.Value = key, scopeValues[position]
+		scopeWrites = append(scopeWrites, pin)
+	}
+	var err error
+	if write.Value, err = json.Marshal(value); err != nil {
 		return Snapshot{}, err
 	}
-	commit, err := h.commitRecord(ctx, pointer.RecordWrite{Key: snapshotKeyPrefix + name, Value: value, PinnedIndex: index})
+	commit, err := h.commitRecord(ctx, write, scopeWrites...)
 	if errors.Is(err, errkind.Stale) {
 		err = errkind.Exists.Errorf("snapshot %q exists already", name)
 	}
+	snapshot := value.describe(pointer.Record{Key: write.Key, Time: commit.Time, PinnedIndex: write.PinnedIndex})
 	if err == nil {
-		err = h.undoExcessSnapshot(ctx, credentials, name, commit.Index)
+		err = h.undoExcessSnapshot(ctx, credentials, snapshot, commit.Index)
 	}
-	return Snapshot{Name: name, Index: index, CreateTime: commit.Time, UID: credentials.UID, Author: credentials.User}, err
+	return snapshot, err
 }
 
 func newSnapshotLimitError(credentials *namespace.Credentials) error {
@@ -112,7 +198,7 @@ func newSnapshotLimitError(credentials *namespace.Credentials) error {
 
 // undoExcessSnapshot deletes the snapshot of revision again if concurrent ones that committed earlier have reached the limit.
 // If they cannot be listed, the snapshot stands.
-func (h *History) undoExcessSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, revision id.CommitIndex) error {
+func (h *History) undoExcessSnapshot(ctx context.Context, credentials *namespace.Credentials, snapshot Snapshot, revision id.CommitIndex) error {
 	records, _ := h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix, false)
 	if len(records) <= maxSnapshotsPerUser {
 		return nil
@@ -124,8 +210,7 @@ func (h *History) undoExcessSnapshot(ctx context.Context, credentials *namespace
 	if len(earlier) < maxSnapshotsPerUser {
 		return nil
 	}
-	_, err := h.commitRecord(ctx, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: snapshotKeyPrefix + name, ExpectedRevision: revision})
-	if err != nil {
+	if err := h.deleteRecords(ctx, snapshot, revision); err != nil {
 		return errkind.OutcomeUnknown.Errorf("the snapshot exceeds the limit, and may remain: %w", err)
 	}
 	return newSnapshotLimitError(credentials)
@@ -150,15 +235,24 @@ func (h *History) DeleteSnapshot(ctx context.Context, credentials *namespace.Cre
 	if !credentials.IsRoot() && credentials.UID != snapshot.UID {
 		return errkind.NotPermitted.Errorf("only root and its creator, %q, may delete snapshot %q", snapshot.Author, name)
 	}
-	_, err = h.commitRecord(ctx, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: snapshotKeyPrefix + name, ExpectedRevision: records[0].Revision})
+	err = h.deleteRecords(ctx, snapshot, records[0].Revision)
 	if errors.Is(err, errkind.Stale) { // Another caller has deleted or replaced the snapshot since the read.
 		return h.DeleteSnapshot(ctx, credentials, name)
 	}
 	return err
 }
 
-func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite) (pointer.Commit, error) {
-	commit, err := h.tree.CommitRecords(ctx, write)
+func (h *History) deleteRecords(ctx context.Context, snapshot Snapshot, revision id.CommitIndex) error {
+	var scopeWrites []pointer.RecordWrite
+	for _, key := range snapshot.scope.listKeys() {
+		scopeWrites = append(scopeWrites, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: key, ExpectedRevision: pointer.AnyRevision})
+	}
+	_, err := h.commitRecord(ctx, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: snapshotKeyPrefix + snapshot.Name, ExpectedRevision: revision}, scopeWrites...)
+	return err
+}
+
+func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite, scopeWrites ...pointer.RecordWrite) (pointer.Commit, error) {
+	commit, err := h.tree.CommitRecords(ctx, append(scopeWrites, write)...)
 	if h.tree.RecordSeen(hashRecordKey(write.Key), commit.Index); err == nil && write.Action == pointer.DeleteRecord {
 		h.tree.RememberListing(write.Key+"\x00", nil)
 	}
@@ -216,6 +310,9 @@ func (h *History) resolveSnapshot(ctx context.Context, name string) (id.CommitIn
 		if len(snapshots) > 0 && snapshots[0].Name == name {
 			if !hasMajority {
 				err = h.checkSnapshotNotSeenLater(ctx, name)
+			}
+			if err == nil && snapshots[0].scope != nil {
+				err = h.tree.CheckRetained(ctx, snapshots[0].Index)
 			}
 			return snapshots[0].Index, err
 		}

@@ -83,8 +83,7 @@ func (h *History) resolveIndex(ctx context.Context, digits string) (id.CommitInd
 	if err != nil || index == 0 {
 		return 0, errkind.Invalid.Errorf("expected a commit index of at least 1 after @; `pumalo log PATH` lists them")
 	}
-	_, err = h.tree.Ring.ReadAt(ctx, id.CommitIndex(index), []id.Identity{id.RootIdentity})
-	return id.CommitIndex(index), err
+	return id.CommitIndex(index), h.tree.CheckRetained(ctx, id.CommitIndex(index))
 }
 
 func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex, error) {

@@ -54,6 +54,7 @@ type Ring interface {
 
 	// ReadAt returns the pointers as of index. It needs one member that has applied index, and no majority.
 	// It fails with errkind.Expired if index is not retained, and with errkind.NotFound if index is in the future.
+	// An index that only scope records retain is expired for the other identities, and if identities is empty.
 	ReadAt(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]Pointer, error)
 
 	// ReadHistory returns up to limit retained pointers of identity that were committed at or before index,

@@ -29,7 +29,7 @@ type Transaction struct {
 	Epoch id.Epoch
 
 	// SourceIndex, if not zero, states that the new versions share blocks with versions that were current at that
-	// index. The transaction fails with errkind.Expired unless the index is still retained.
+	// index. The transaction fails with errkind.Expired unless the index is still retained, wholly or for all of SourceIdentities.
 	SourceIndex id.CommitIndex
 	// SourceIdentities are the files whose content the new versions reuse. The transaction fails with errkind.Expired if
 	// one of them has been purged.
@@ -99,7 +99,7 @@ type Record struct {
 	Revision id.CommitIndex // the commit that last wrote the record; zero if there is no record
 	Time     time.Time      // the time of that commit
 
-	// PinnedIndex, if not zero, retains the whole tree as of that index while the record exists.
+	// PinnedIndex, if not zero, retains the whole tree as of that index while the record exists, except as in ScopeKeyPrefix.
 	PinnedIndex id.CommitIndex
 	// PinnedVersions are retained while the record exists.
 	PinnedVersions []id.Version

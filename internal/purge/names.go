@@ -54,12 +54,13 @@ func (p *Purger) findLastPath(ctx context.Context, current *tree.Snapshot, ident
 		pinned, _ := p.listPinnedIndexes(ctx)
 		position, _ := slices.BinarySearch(pinned, pointers[0].Index)
 		if pointers[0].Version.IsZero() { // The deletion is retained.
-			indexes = slices.Concat(pinned[max(position-1, 0):position], []id.CommitIndex{pointers[0].Index - 1})
+			indexes = slices.Concat(pinned[:position], []id.CommitIndex{pointers[0].Index - 1})
 		} else {
-			indexes = pinned[position:min(position+1, len(pinned))]
+			indexes = pinned[position:]
+			slices.Reverse(indexes)
 		}
 	}
-	for _, index := range slices.Backward(indexes) {
+	for _, index := range slices.Backward(indexes) { // The nearest may be a snapshot of another path.
 		if found, err := p.tree.At(index).FindPath(ctx, identity); err == nil {
 			return found
 		}

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -117,7 +118,7 @@ func (s *outsideSearch) checkRetained(ctx context.Context, index id.CommitIndex)
 	if _, isPinned := slices.BinarySearch(s.pinnedIndexes, index); isPinned || index >= s.retainedIndex || index <= s.expiredIndex {
 		return isPinned || index >= s.retainedIndex, nil
 	}
-	_, err := s.tree.Ring.ReadAt(ctx, index, []id.Identity{id.RootIdentity})
+	_, err := s.tree.Ring.ReadAt(ctx, index, nil)
 	if errors.Is(err, errkind.Expired) {
 		s.expiredIndex = index
 		return false, nil
@@ -137,8 +138,11 @@ func (s *outsideSearch) checkTree(ctx context.Context, past *tree.Snapshot, susp
 	if err == nil {
 		names, err = s.findOutsideNames(ctx, past, nodes)
 	}
-	if errors.Is(err, errkind.Expired) {
-		return nil // Only a plan without the retention hold sees that.
+	if errors.Is(err, errkind.Expired) { // The tree is a snapshot of one path, or the plan has no retention hold.
+		if half := len(suspects) / 2; half > 0 {
+			return cmp.Or(s.checkTree(ctx, past, suspects[:half]), s.checkTree(ctx, past, suspects[half:]))
+		}
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -170,8 +174,9 @@ func (s *outsideSearch) findOutsideNames(ctx context.Context, past *tree.Snapsho
 	findOutsidePath := func(directory id.Identity) (found string, err error) {
 		found, isKnown := directoryPaths[directory]
 		if !isKnown {
-			// Below a purged directory there is no path.
-			if found, err = past.FindPath(ctx, directory); errors.Is(err, errkind.NotFound) || err == nil && s.isCoveredAt(found, past.GetIndex()) {
+			// Below a purged directory there is no path, nor in one that a snapshot of another path has not retained.
+			found, err = past.FindPath(ctx, directory)
+			if errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.Expired) || err == nil && s.isCoveredAt(found, past.GetIndex()) {
 				found, err = "", nil
 			}
 			directoryPaths[directory] = found

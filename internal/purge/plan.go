@@ -92,7 +92,11 @@ func (p *Purger) buildPlan(ctx context.Context, snapshot *tree.Snapshot, found t
 func (b *planner) listChangedSnapshots(ctx context.Context) error {
 	identities := slices.Collect(maps.Keys(b.isCovered))
 	for _, snapshot := range b.snapshots {
-		for chunk := range slices.Chunk(identities, 16*entriesPerChunk) {
+		retained, err := history.New(history.Config{Namespace: b.Namespace}).SelectRetained(ctx, snapshot, identities)
+		if err != nil {
+			return err
+		}
+		for chunk := range slices.Chunk(retained, 16*entriesPerChunk) {
 			pointers, err := b.tree.Ring.ReadAt(ctx, snapshot.Index, chunk)
 			if err != nil && !errors.Is(err, errkind.Expired) { // The snapshot may have been deleted meanwhile.
 				return err

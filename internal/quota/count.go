@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -29,9 +30,9 @@ const (
 
 // retentionState says why a past version is retained.
 type retentionState struct {
-	// horizon is the start of the retention period. snapshotIndexes are ascending.
-	horizon         time.Time
-	snapshotIndexes []id.CommitIndex
+	// horizon is the start of the retention period. snapshots is nil without a count.
+	horizon   time.Time
+	snapshots *snapshotTable
 }
 
 // counter adds every retained version up to one commit index to a ledger. A version belongs to the directories that it
@@ -124,11 +125,8 @@ func (s *Service) readRetention(ctx context.Context) (state retentionState, err 
 		return state, err
 	}
 	snapshots, err := history.New(history.Config{Namespace: s.Namespace}).ListSnapshots(ctx, "")
-	for _, snapshot := range snapshots {
-		state.snapshotIndexes = append(state.snapshotIndexes, snapshot.Index)
-	}
-	slices.Sort(state.snapshotIndexes)
-	state.horizon = now.Add(-period)
+	slices.SortFunc(snapshots, func(a, b history.Snapshot) int { return cmp.Compare(a.Index, b.Index) })
+	state.horizon, state.snapshots = now.Add(-period), &snapshotTable{snapshots: snapshots}
 	return state, err
 }
 
@@ -259,7 +257,10 @@ func (c *counter) readRevisions(ctx context.Context, directory, file id.Identity
 		if counted.charge, err = c.ledger.retention.computeCharge(ctx, c.reader, revision, newer, directories); !counted.isZero() {
 			revisions = append(revisions, counted)
 		}
-		newer, isEachInOneDirectory = revision.Root.Content, isEachInOneDirectory && !revision.Root.ParentDirectory.IsZero()
+		if counted.directories != nil { // An older version counts the bytes that it shares with one that counts nowhere.
+			newer = revision.Root.Content
+		}
+		isEachInOneDirectory = isEachInOneDirectory && !revision.Root.ParentDirectory.IsZero()
 		return err
 	}
 	if root != nil && (root.Sequence == 1 || c.ledger.retention.predatesHistory(current)) {
@@ -272,10 +273,11 @@ func (c *counter) readRevisions(ctx context.Context, directory, file id.Identity
 
 // predatesHistory reports whether no version before current is retained, which saves most files a request.
 func (s *retentionState) predatesHistory(current pointer.Pointer) bool {
-	return time.Unix(0, current.UnixNano).Before(s.horizon) && (len(s.snapshotIndexes) == 0 || current.Index <= s.snapshotIndexes[0])
+	snapshots := s.snapshots.snapshots
+	return time.Unix(0, current.UnixNano).Before(s.horizon) && (len(snapshots) == 0 || current.Index <= snapshots[0].Index)
 }
 
-// computeCharge takes the content of the next retained version as newer.
+// computeCharge takes the content of the next retained version as newer. A version that counts nowhere gets no directories.
 func (s *retentionState) computeCharge(ctx context.Context, reader *retention.HistoryReader, revision retention.Revision,
 	newer version.Content, directories []id.Identity,
 ) (charge, error) {
@@ -287,15 +289,13 @@ func (s *retentionState) computeCharge(ctx context.Context, reader *retention.Hi
 		if err != nil && !retention.IsUnreadable(err) {
 			return charge{}, err
 		}
-		if counts.history = byteCount; s.isOnlyInSnapshot(revision) {
+		counts.history = byteCount
+		if candidates := s.snapshots.listCandidates(revision); len(candidates) > 0 && time.Unix(0, revision.Successor.UnixNano).Before(s.horizon) {
+			if isCharged, err := s.snapshots.isCharged(ctx, reader, revision, candidates, directories); !isCharged || err != nil {
+				return charge{}, err
+			}
 			counts = byteCounts{snapshot: byteCount}
 		}
 	}
 	return charge{directories, userUsage{unique.Make(revision.Root.Author), counts}}, nil
-}
-
-func (s *retentionState) isOnlyInSnapshot(revision retention.Revision) bool {
-	position, _ := slices.BinarySearch(s.snapshotIndexes, revision.Index)
-	return time.Unix(0, revision.Successor.UnixNano).Before(s.horizon) && position < len(s.snapshotIndexes) &&
-		(revision.Successor.Index == 0 || s.snapshotIndexes[position] < revision.Successor.Index)
 }

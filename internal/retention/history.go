@@ -39,9 +39,14 @@ type Revision struct {
 
 // ReadPointers returns the pointers of identities at the reader's index.
 func (r *HistoryReader) ReadPointers(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, error) {
+	return r.ReadPointersAt(ctx, r.Index, identities)
+}
+
+// ReadPointersAt is ReadPointers for another index.
+func (r *HistoryReader) ReadPointersAt(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	return r.ring.ReadAt(ctx, r.Index, identities)
+	return r.ring.ReadAt(ctx, index, identities)
 }
 
 // LoadRoots returns the root of each pointer, or nil if it has no version or that is unreadable.

@@ -81,6 +81,7 @@ type Tree struct {
 	lossTimes    *otter.Cache[id.Version, time.Time]
 	placeholders *otter.Cache[id.Version, *version.Root]
 
+	partialIndexes sync.Map // has the commit indexes that CheckRetained has found to be retained only for some paths
 	purgeObservers sync.Map // its keys point to the functions of OnPurge
 }
 

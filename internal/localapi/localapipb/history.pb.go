@@ -76,13 +76,16 @@ func (x *SnapshotRequest) GetWhen() []byte {
 }
 
 type SnapshotInfo struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	CommitIndex    uint64                 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	CreateUnixNano int64                  `protobuf:"varint,3,opt,name=create_unix_nano,json=createUnixNano,proto3" json:"create_unix_nano,omitempty"`
-	Author         []byte                 `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CommitIndex       uint64                 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CreateUnixNano    int64                  `protobuf:"varint,3,opt,name=create_unix_nano,json=createUnixNano,proto3" json:"create_unix_nano,omitempty"`
+	Author            []byte                 `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	Path              []byte                 `protobuf:"bytes,30,opt,name=path,proto3" json:"path,omitempty"`                                                       // empty for the whole tree, and if is_path_hidden
+	IsPathHidden      bool                   `protobuf:"varint,31,opt,name=is_path_hidden,json=isPathHidden,proto3" json:"is_path_hidden,omitempty"`                // the caller may not reach the path
+	ExpiryUnixSeconds int64                  `protobuf:"varint,32,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"` // zero: no expiry
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotInfo) Reset() {
@@ -141,6 +144,27 @@ func (x *SnapshotInfo) GetAuthor() []byte {
 		return x.Author
 	}
 	return nil
+}
+
+func (x *SnapshotInfo) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *SnapshotInfo) GetIsPathHidden() bool {
+	if x != nil {
+		return x.IsPathHidden
+	}
+	return false
+}
+
+func (x *SnapshotInfo) GetExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiryUnixSeconds
+	}
+	return 0
 }
 
 type SnapshotList struct {
@@ -409,6 +433,7 @@ type StreamEvent struct {
 	Change         *FeedChange            `protobuf:"bytes,13,opt,name=change,proto3" json:"change,omitempty"`                               // changes, where a checkpoint has none; log of a directory, where it is the commit's first
 	Cursor         string                 `protobuf:"bytes,14,opt,name=cursor,proto3" json:"cursor,omitempty"`                               // changes
 	ChangeCount    int64                  `protobuf:"varint,15,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // log of a directory, revert
+	Snapshot       *SnapshotInfo          `protobuf:"bytes,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -546,6 +571,13 @@ func (x *StreamEvent) GetChangeCount() int64 {
 		return x.ChangeCount
 	}
 	return 0
+}
+
+func (x *StreamEvent) GetSnapshot() *SnapshotInfo {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
 }
 
 type FeedChange struct {
@@ -1460,12 +1492,15 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"*internal/localapi/localapipb/history.proto\x12\x0fpumalo.localapi\x1a(internal/localapi/localapipb/files.proto\"9\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04when\x18\x02 \x01(\fR\x04when\"\x87\x01\n" +
+	"\x04when\x18\x02 \x01(\fR\x04when\"\xf1\x01\n" +
 	"\fSnapshotInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12(\n" +
 	"\x10create_unix_nano\x18\x03 \x01(\x03R\x0ecreateUnixNano\x12\x16\n" +
-	"\x06author\x18\x04 \x01(\fR\x06author\"K\n" +
+	"\x06author\x18\x04 \x01(\fR\x06author\x12\x12\n" +
+	"\x04path\x18\x1e \x01(\fR\x04path\x12$\n" +
+	"\x0eis_path_hidden\x18\x1f \x01(\bR\fisPathHidden\x12.\n" +
+	"\x13expiry_unix_seconds\x18  \x01(\x03R\x11expiryUnixSeconds\"K\n" +
 	"\fSnapshotList\x12;\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x1d.pumalo.localapi.SnapshotInfoR\tsnapshots\"\xf1\x01\n" +
 	"\rStreamRequest\x12/\n" +
@@ -1487,7 +1522,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\n" +
 	"StreamPage\x124\n" +
 	"\x06events\x18\x01 \x03(\v2\x1c.pumalo.localapi.StreamEventR\x06events\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xe9\x04\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xa4\x05\n" +
 	"\vStreamEvent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12#\n" +
 	"\ris_unreadable\x18\x02 \x01(\bR\fisUnreadable\x12-\n" +
@@ -1504,7 +1539,8 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x123\n" +
 	"\x06change\x18\r \x01(\v2\x1b.pumalo.localapi.FeedChangeR\x06change\x12\x16\n" +
 	"\x06cursor\x18\x0e \x01(\tR\x06cursor\x12!\n" +
-	"\fchange_count\x18\x0f \x01(\x03R\vchangeCount\"\xa1\x02\n" +
+	"\fchange_count\x18\x0f \x01(\x03R\vchangeCount\x129\n" +
+	"\bsnapshot\x18\x1e \x01(\v2\x1d.pumalo.localapi.SnapshotInfoR\bsnapshot\"\xa1\x02\n" +
 	"\n" +
 	"FeedChange\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12(\n" +
@@ -1650,19 +1686,20 @@ var file_internal_localapi_localapipb_history_proto_depIdxs = []int32{
 	20, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
 	21, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
 	7,  // 9: pumalo.localapi.StreamEvent.change:type_name -> pumalo.localapi.FeedChange
-	9,  // 10: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
-	22, // 11: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
-	8,  // 12: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
-	15, // 13: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
-	13, // 14: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
-	16, // 15: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
-	17, // 16: pumalo.localapi.BatchResult.bases:type_name -> pumalo.localapi.BatchResult.BasesEntry
-	21, // 17: pumalo.localapi.BatchResult.BasesEntry.value:type_name -> pumalo.localapi.FetchBase
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	1,  // 10: pumalo.localapi.StreamEvent.snapshot:type_name -> pumalo.localapi.SnapshotInfo
+	9,  // 11: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
+	22, // 12: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
+	8,  // 13: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
+	15, // 14: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
+	13, // 15: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
+	16, // 16: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
+	17, // 17: pumalo.localapi.BatchResult.bases:type_name -> pumalo.localapi.BatchResult.BasesEntry
+	21, // 18: pumalo.localapi.BatchResult.BasesEntry.value:type_name -> pumalo.localapi.FetchBase
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_history_proto_init() }

@@ -2046,6 +2046,7 @@ type Record struct {
 	PinnedIndex              uint64                 `protobuf:"varint,5,opt,name=pinned_index,json=pinnedIndex,proto3" json:"pinned_index,omitempty"`
 	PinnedVersions           []byte                 `protobuf:"bytes,6,opt,name=pinned_versions,json=pinnedVersions,proto3" json:"pinned_versions,omitempty"`                                  // packed
 	ExpiryElapsedNanoseconds int64                  `protobuf:"varint,7,opt,name=expiry_elapsed_nanoseconds,json=expiryElapsedNanoseconds,proto3" json:"expiry_elapsed_nanoseconds,omitempty"` // zero: no expiry
+	PinsScopes               bool                   `protobuf:"varint,8,opt,name=pins_scopes,json=pinsScopes,proto3" json:"pins_scopes,omitempty"`                                             // pinned_index had expired but for its scope records, and the record retains only those
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -2127,6 +2128,13 @@ func (x *Record) GetExpiryElapsedNanoseconds() int64 {
 		return x.ExpiryElapsedNanoseconds
 	}
 	return 0
+}
+
+func (x *Record) GetPinsScopes() bool {
+	if x != nil {
+		return x.PinsScopes
+	}
+	return false
 }
 
 // Answer is the response of every read method.
@@ -3688,7 +3696,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tpartition\x18\t \x01(\rR\tpartition\x12'\n" +
 	"\x0fpartition_count\x18\n" +
 	" \x01(\rR\x0epartitionCount\x12/\n" +
-	"\x05lease\x18\x0f \x01(\v2\x19.pumalo.ring.LeaseRequestR\x05lease\"\xf3\x01\n" +
+	"\x05lease\x18\x0f \x01(\v2\x19.pumalo.ring.LeaseRequestR\x05lease\"\x94\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -3696,7 +3704,9 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xf7\x03\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\x12\x1f\n" +
+	"\vpins_scopes\x18\b \x01(\bR\n" +
+	"pinsScopes\"\xf7\x03\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +

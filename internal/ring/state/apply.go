@@ -95,7 +95,11 @@ func (s *Store) checkTransactionLocked(transaction *ringpb.Transaction) *ringpb.
 		return &ringpb.Refusal{IsEpochExpired: true}
 	}
 	if index := id.CommitIndex(transaction.SourceIndex); index != 0 {
-		if err := s.checkRetainedLocked(index); err != nil {
+		sources := transaction.SourceIdentities
+		err := s.checkMembersRetainedLocked(index, len(sources)/ringpb.IdentitySize, func(position int) pointer.ScopeMember {
+			return pointer.GetScopeMember(id.Identity(sources[position*ringpb.IdentitySize:]))
+		})
+		if err != nil {
 			return newRefusal(errkind.Expired, "source of the transaction: %v", err)
 		}
 	}

@@ -31,7 +31,8 @@ func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, 
 
 	// An index that is retained after the reads was not pruned during them.
 	s.mutex.RLock()
-	horizon, err := s.getHorizonLocked(), cmp.Or(s.checkIndexNotSkippedLocked(index), s.checkRetainedLocked(index))
+	horizon, err := s.getHorizonLocked(), cmp.Or(s.checkIndexNotSkippedLocked(index), s.checkMembersRetainedLocked(index, len(identities),
+		func(position int) pointer.ScopeMember { return pointer.GetScopeMember(identities[position]) }))
 	for i, identity := range identities {
 		if pointers[i] = hideExpiredDeletion(pointers[i], horizon); s.isPurgedLocked(identity) {
 			pointers[i] = pointer.Purged
@@ -88,7 +89,7 @@ func (s *Store) ReadHistory(identity id.Identity, index id.CommitIndex, limit in
 		return nil, nil
 	}
 	s.mutex.RLock()
-	retained, newestIndex := s.getRetainedLocked(), s.pointers.get(identity).Index
+	retained, newestIndex := retainedSet{s.getRetainedLocked(), s.records.scopes}, s.pointers.get(identity).Index
 	s.mutex.RUnlock()
 	view, err := s.openView(newestIndex)
 	if err != nil {
@@ -97,10 +98,10 @@ func (s *Store) ReadHistory(identity id.Identity, index id.CommitIndex, limit in
 	var packed []byte
 	err = view.followLinks(rowKey{identity, index}, newestIndex, func(row historyRow, replacingIndex id.CommitIndex) bool {
 		isExpiredDeletion := hideExpiredDeletion(row.Pointer, id.CommitIndex(retained.Horizon)).Index == 0
-		if isVisible(retained, row.Index, replacingIndex) && !isExpiredDeletion {
+		if retained.isVisible(identity, row.Index, replacingIndex) && !isExpiredDeletion {
 			packed = ringpb.AppendPointer(packed, row.Pointer)
 		}
-		return len(packed) < limit*ringpb.PointerSize && isVisible(retained, 0, row.Index)
+		return len(packed) < limit*ringpb.PointerSize && retained.isVisible(identity, 0, row.Index)
 	})
 	return packed, errors.Join(err, view.close())
 }
@@ -172,14 +173,14 @@ func (s *Store) scanRetainedRows(partition, partitionCount uint32, cursor []byte
 	}
 	s.mutex.RLock()
 	stored, newestIndex := s.getStoredLocked(), id.CommitIndex(s.metadata.CommitIndex)
-	afterRestore := &ringpb.RetainedIndexes{Horizon: s.metadata.Membership.GetRestoredIndex(), Pinned: stored.Pinned}
+	afterRestore := retainedSet{&ringpb.RetainedIndexes{Horizon: s.metadata.Membership.GetRestoredIndex(), Pinned: stored.Pinned}, stored.scopes}
 	s.mutex.RUnlock()
 	rowCount := 0
 	err = s.scanHistory(newestIndex, scanned, func(row historyRow, replacingIndex id.CommitIndex) bool {
 		isRepeated := row.getKey() == scanned.start
-		if !isRepeated && !row.Version.IsZero() && isVisible(stored, row.Index, replacingIndex) &&
+		if !isRepeated && !row.Version.IsZero() && stored.isVisible(row.identity, row.Index, replacingIndex) &&
 			(replacingIndex == notReplaced || !s.isPurged(row.identity)) {
-			visit(row, !isVisible(afterRestore, row.Index, replacingIndex))
+			visit(row, !afterRestore.isVisible(row.identity, row.Index, replacingIndex))
 		}
 		if rowCount++; rowCount == scanPageRows {
 			nextCursor = baseGeneration.appendKey(nil, row.getKey())

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 const (
@@ -131,7 +130,7 @@ func (s *Store) dropGenerations(ctx context.Context, expired []generation) error
 
 // pruneStep selects the rows to keep from the start of bounds, and moves the end of bounds to where it stops.
 type pruneStep struct {
-	stored       *ringpb.RetainedIndexes
+	stored       retainedSet
 	bounds       keyRange
 	keptRows     []historyRow
 	deletedCount int
@@ -154,7 +153,7 @@ func (p *pruneStep) visitRow(row historyRow, replacingIndex id.CommitIndex) bool
 	switch {
 	case row.Version.IsZero() && uint64(row.Index) <= p.stored.Horizon:
 		p.expiredDeletions = append(p.expiredDeletions, row)
-	case isVisible(p.stored, row.Index, replacingIndex):
+	case p.stored.isVisible(row.identity, row.Index, replacingIndex):
 		p.keptRows = append(append(p.keptRows, p.expiredDeletions...), row)
 		p.expiredDeletions = p.expiredDeletions[:0]
 	default:

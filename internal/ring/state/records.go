@@ -9,7 +9,6 @@ import (
 	"github.com/google/btree"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
@@ -22,10 +21,12 @@ const (
 
 // recordTable indexes immutable records.
 type recordTable struct {
-	byKey, byExpiry *btree.BTreeG[*ringpb.Record]
-	pinCounts       map[uint64]int // by pinned commit index
-	tombstones      map[pointer.Tombstone]bool
-	size            int // in encoded bytes
+	byKey, byExpiry           *btree.BTreeG[*ringpb.Record]
+	pinCounts, scopePinCounts map[uint64]int // by pinned commit index; the second for the records with PinsScopes
+	scopes                    scopeList
+	scopeBytes                int
+	tombstones                map[pointer.Tombstone]bool
+	size                      int // in encoded bytes
 }
 
 func newRecordTable() recordTable {
@@ -34,7 +35,7 @@ func newRecordTable() recordTable {
 		byExpiry: btree.NewG(treeDegree, func(first, second *ringpb.Record) bool {
 			return cmp.Or(cmp.Compare(first.ExpiryElapsedNanoseconds, second.ExpiryElapsedNanoseconds), bytes.Compare(first.Key, second.Key)) < 0
 		}),
-		pinCounts: map[uint64]int{}, tombstones: map[pointer.Tombstone]bool{},
+		pinCounts: map[uint64]int{}, scopePinCounts: map[uint64]int{}, tombstones: map[pointer.Tombstone]bool{},
 	}
 }
 
@@ -51,9 +52,7 @@ func (t *recordTable) put(record *ringpb.Record) {
 	if record.ExpiryElapsedNanoseconds != 0 {
 		t.byExpiry.ReplaceOrInsert(record)
 	}
-	if record.PinnedIndex != 0 {
-		t.pinCounts[record.PinnedIndex]++
-	}
+	t.addPin(record)
 	for tombstone := range decodeTombstones(record.Key, record.Value) {
 		t.tombstones[tombstone] = true
 	}
@@ -66,9 +65,7 @@ func (t *recordTable) remove(key []byte) {
 	}
 	t.size -= record.SizeVT()
 	t.byExpiry.Delete(record)
-	if t.pinCounts[record.PinnedIndex]--; t.pinCounts[record.PinnedIndex] <= 0 {
-		delete(t.pinCounts, record.PinnedIndex)
-	}
+	t.removePin(record)
 }
 
 func (s *Store) checkRecordPutsLocked(writes []*ringpb.RecordWrite) *ringpb.Refusal {
@@ -78,10 +75,8 @@ func (s *Store) checkRecordPutsLocked(writes []*ringpb.RecordWrite) *ringpb.Refu
 			continue
 		}
 		growth += write.SizeVT() - s.records.get(write.Key).SizeVT()
-		if write.PinnedIndex != 0 {
-			if err := s.checkRetainedLocked(id.CommitIndex(write.PinnedIndex)); err != nil {
-				return newRefusal(errkind.Expired, "pin of record %q: %v", write.Key, err)
-			}
+		if refusal := s.checkPinLocked(write); refusal != nil {
+			return refusal
 		}
 	}
 	if growth > 0 && s.records.size+growth > maxRecordTableSize {
@@ -95,11 +90,11 @@ func (s *Store) writeRecordLocked(write *ringpb.RecordWrite) {
 	case pointer.CheckRecord:
 		return
 	case pointer.DeleteRecord:
-		s.records.remove(write.Key)
+		s.deleteRecordLocked(write.Key)
 	case pointer.PutRecord:
 		record := &ringpb.Record{
 			Key: slices.Clone(write.Key), Value: slices.Clone(write.Value), Revision: s.metadata.CommitIndex, UnixNano: s.metadata.UnixNano,
-			PinnedIndex: write.PinnedIndex, PinnedVersions: s.records.removePurgedVersions(write.PinnedVersions),
+			PinnedIndex: write.PinnedIndex, PinnedVersions: s.records.removePurgedVersions(write.PinnedVersions), PinsScopes: s.pinsScopesLocked(write),
 		}
 		if elapsed := s.metadata.ElapsedNanoseconds; write.TimeToLiveNanoseconds > 0 {
 			record.ExpiryElapsedNanoseconds = elapsed + min(write.TimeToLiveNanoseconds, math.MaxInt64-elapsed)
@@ -115,11 +110,15 @@ func (s *Store) writeRecordLocked(write *ringpb.RecordWrite) {
 }
 
 func (s *Store) expireRecordsLocked() {
-	for {
-		record, isFound := s.records.byExpiry.Min()
-		if !isFound || record.ExpiryElapsedNanoseconds > s.metadata.ElapsedNanoseconds {
-			return
+	var expired []*ringpb.Record
+	s.records.byExpiry.Ascend(func(record *ringpb.Record) bool {
+		isDue := record.ExpiryElapsedNanoseconds <= s.metadata.ElapsedNanoseconds
+		if isDue && !s.isRemovalDeferredLocked(record) {
+			expired = append(expired, record)
 		}
+		return isDue
+	})
+	for _, record := range expired {
 		s.records.remove(record.Key)
 		s.pending.recordKeys[string(record.Key)] = struct{}{}
 	}

@@ -48,7 +48,7 @@ func (s *Store) checkRetainedLocked(index id.CommitIndex) error {
 	return nil
 }
 
-// getRetainedLocked returns the indexes that clients can read. The set only shrinks, apart from new commits.
+// getRetainedLocked returns the indexes whose whole tree clients can read. The set only shrinks, apart from new commits.
 func (s *Store) getRetainedLocked() *ringpb.RetainedIndexes {
 	return &ringpb.RetainedIndexes{Horizon: uint64(s.getHorizonLocked()), Pinned: slices.Sorted(maps.Keys(s.records.pinCounts))}
 }
@@ -56,19 +56,26 @@ func (s *Store) getRetainedLocked() *ringpb.RetainedIndexes {
 // getStoredLocked returns the indexes whose history stays on disk and is listed by ScanRetained. While the garbage
 // collector's hold record exists, those are the ones that were retained at its creation. Otherwise a version could be
 // copied to an identity that the scan has passed, and expire before the scan reaches it.
-func (s *Store) getStoredLocked() *ringpb.RetainedIndexes {
+func (s *Store) getStoredLocked() retainedSet {
 	if s.records.get([]byte(pointer.RetentionHoldKey)) != nil {
-		return s.metadata.Hold
+		return retainedSet{s.metadata.Hold, s.records.scopes} // No scope is removed during a hold.
 	}
-	return s.getRetainedLocked()
+	return retainedSet{s.getRetainedLocked(), s.records.scopes}
 }
 
-// isVisible reports whether a pointer that was current from index until just before replacingIndex is current at one
-// of indexes.
-func isVisible(indexes *ringpb.RetainedIndexes, index, replacingIndex id.CommitIndex) bool {
-	if uint64(replacingIndex) > indexes.Horizon {
+// retainedSet has the indexes that are retained for all identities, and the scopes that are for some.
+type retainedSet struct {
+	*ringpb.RetainedIndexes
+	scopes scopeList
+}
+
+// isVisible reports whether a pointer of identity that was current from index until just before replacingIndex is current at one
+// of the indexes.
+func (r retainedSet) isVisible(identity id.Identity, index, replacingIndex id.CommitIndex) bool {
+	if uint64(replacingIndex) > r.Horizon {
 		return true
 	}
-	i, _ := slices.BinarySearch(indexes.Pinned, uint64(index))
-	return i < len(indexes.Pinned) && indexes.Pinned[i] < uint64(replacingIndex)
+	i, _ := slices.BinarySearch(r.Pinned, uint64(index))
+	return i < len(r.Pinned) && r.Pinned[i] < uint64(replacingIndex) ||
+		r.scopes.selectRange(index, replacingIndex).contains(pointer.GetScopeMember(identity))
 }

@@ -77,7 +77,7 @@ func (s *Store) unpinPurgedVersionsLocked() {
 		if remaining := s.records.removePurgedVersions(record.PinnedVersions); len(remaining) < len(record.PinnedVersions) {
 			s.records.put(&ringpb.Record{
 				Key: record.Key, Value: record.Value, Revision: record.Revision, UnixNano: record.UnixNano,
-				ExpiryElapsedNanoseconds: record.ExpiryElapsedNanoseconds, PinnedIndex: record.PinnedIndex, PinnedVersions: remaining,
+				ExpiryElapsedNanoseconds: record.ExpiryElapsedNanoseconds, PinnedIndex: record.PinnedIndex, PinnedVersions: remaining, PinsScopes: record.PinsScopes,
 			})
 			s.pending.recordKeys[string(record.Key)] = struct{}{}
 		}

@@ -1,0 +1,4 @@
+package localapipb
+
+// OpenSnapshotMethod takes an OpenSnapshotRequest, and returns a Stream.
+var OpenSnapshotMethod = NewMethod(843, "OpenSnapshot")
