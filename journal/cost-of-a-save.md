@@ -7,13 +7,13 @@ On 245 machines with two cores, 60 saves of 4 KiB a second on each took a cold l
 
 With the saves alone, the cores were 32% busy at 60 saves a second on each machine and 49% at 122. So one more save costs 5.7 ms: 2.4 in the peers, 2.4 in the kernel and the tunnel, and 1.0 in the program.
 
-| For one overwrite of 4 KiB, in the whole cluster | Limit | In the peak on 495 machines (088713a) | Now |
+| For one overwrite of 4 KiB, in the whole cluster | Limit | In the peak on 495 machines (088713a) | Now, in the peak on 64 |
 |---|---|---|---|
 | FUSE requests: `LOOKUP`, `OPEN`, two `GETXATTR`, `WRITE`, `FLUSH`, `RELEASE` | 7, for this kernel | 7 | 7 |
-| Stores over the network | 2 for each group of saves | 3.1 | ROW_STORES |
-| Syncs on holders | 3 for each group | 2.5 on 245 machines | ROW_SYNCS |
+| Stores over the network | 2 for each group of saves | 3.1 | 1.3 |
+| Syncs on holders | 3 for each group | 2.5 on 245 machines | 1.3 |
 | Requests at the leader, with the loads' reads | None, if they are batched | 0.69 | About 0.07 batches, by calculation |
-| Requests at the followers | 1 for each group | 0.83 | ROW_RELAY with the saves alone |
+| Requests at the followers | 1 for each group | 0.83 | 0.57 |
 | The archive's surveys, additions and relays | Independent of the number of saves | 4.2 | None from former members; not measured at full size |
 | The archive's probes | Likewise | 0.69 | Unchanged: 27 a second on each peer |
 
@@ -51,12 +51,50 @@ to meet one of the 7% of machines that lose half of their CPU time.
 [An earlier entry](save-path.md#considered-not-built) rejected the nonce for needing as many hashes as there are peers. That overlooked that BLAKE3 is a tree.
 
 - **Which saves.** Only a change that replaces the content of one file, on a peer that has made 16 such within 2 s. New files stay spread, because a crowd reads a thousand layers of one writer at once.
-- **Which holders.** A set that includes the writer, so two stores cross the network, to partners whose disks and links it has just measured. It moves on after about 250 saves or 10 s, and within 50 ms
-  of a store that is late, so no substitute is needed for the later saves. Above about 180 saves a second, or with under a quarter of its store free, it draws from all sets. Its own encoders archive no more than that.
+- **Which holders.** A set that includes the writer, so two stores cross the network, to partners that it probes anyway. It moves on after about 250 saves or 10 s, and within 50 ms
+  of a store that is late, so no substitute is needed for the later saves. Above about 180 saves a second, or with under a quarter of its store free, it draws from all sets. By calculation, one encoder archives no more than that.
 - **When.** A loaded leader already made each peer collect its commits for 20-35 ms. The saves now wait for that interval before their stores instead of after them, and then go to the ring together. So the batching adds no latency.
   With an idle leader nothing waits.
 
-RESULTS
+The measurements multiply the rates that the leader's pacer and the relays see, so that a small cluster groups its saves as 495 machines would. The leader is not really loaded in them, so they show the relays' cost and not their gain.
+"Off" has neither steering nor relays. Each figure is one run, at 60 saves a second on each peer.
+
+| 40 peers on one busy machine | Off | On |
+|---|---|---|
+| Stores; syncs, for each save | 2.9; 2.8 | 1.4; 1.4 |
+| The peers' CPU time for a save, ms | 4.6 | 3.7 |
+| Save, p50/p99 ms | 37/105 | 30/71 |
+
+| 64 machines with two cores | Saves alone: off | On | Peak: off | On |
+|---|---|---|---|---|
+| Stores; syncs, for each save | 3.0; 3.0 | 1.4; 1.5 | 3.0; 2.8 | 1.3; 1.3 |
+| Messages to the ring, for each save | 0.61 | 0.53 | 0.59 | 0.57 |
+| Of the cores, %: the peer; the kernel and the tunnel | 15.9; 7.7 | 14.6; 4.6 | 19.6; 12.2 | 21.1; 11.5 |
+| A commit call, or a relayed call, ms | 22.5 | 19.2 | 16.1 | 29.0 |
+| Save, p50/p99 ms | 53/238 | 49/306 | 58/288 | **71/8,038** |
+| Cold load, p50/p99 s | | | 5.0/12.6 | **6.7/31.3** |
+
+**That peak was worse with the changes on.** The two runs are not comparable: "on" came first, beside the archive's backlog from writing the shots (2,238 additions for each peer against 890), and one of its
+machines lost 66% of its CPU time to its host, against 29% for the slowest in the other. That machine is both p99s. The others avoided it as a holder: it made 402 syncs, and the median peer 3,391. So the counts are shown, and a gain for loads is not.
+A relayed call takes about 10 ms more than a call to an idle leader, where the calculation had 5.
 
 **Costs.** A shot that one peer overwrites in place, quickly, has its small files' roots on about ten peers instead of all, and its first readers meet there until the swarm has spread them. That was not measured.
 A steered save that is in flight when its partner stalls still waits for the hedge. The writer's own machine is one of the three copies, as it was by chance before.
+
+## Go's monitor thread
+
+The peer's profile is flat, and accounted for only 2.4 of its 3.7 ms. `/proc/PID/task/*/schedstat` showed most of the rest in `sysmon`, which no profile samples. It sleeps while all processors are idle. The next system call
+wakes it, and it then polls every 20 µs until they are idle again. That made about 40 wake-ups for each save.
+
+Twelve peers with eight processors each, at a load average of 100-300 on 32 cores; intervals of 3 s, in alternating clusters:
+
+| For each save | CPU time, ms | Of that, `sysmon` | Times that a thread was scheduled |
+|---|---|---|---|
+| Before | 3.41, 3.33, 4.23, 3.87 | 0.79-0.92 | 78-81 |
+| A timer slack of 2 ms for that thread | 2.63, 2.71, 3.26, 3.16 | 0.23-0.30 | 48-50 |
+| The FUSE reader keeps its processor for 100 ms after a request, instead of 5 | 2.88, 2.88, 3.60, 3.15 | 0.33-0.53 | 53-62 |
+
+The slack gains more, and was not kept. It needs a privilege and a guess of the thread's ID, and the threads that `sysmon` starts inherit it, so that their 3 µs sleeps in the scheduler could take 2 ms.
+A reader that waits with its processor keeps `sysmon` at its slowest rate.
+
+`close` also reads `statm` instead of `status` to learn whether its caller is exiting. That read was 4% of the profile; the gain was not measured.

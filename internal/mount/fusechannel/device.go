@@ -14,6 +14,10 @@ import (
 // briefWaitTimeout is how long a reader keeps its Go processor and its core while it waits for a request.
 const briefWaitTimeout = 5 * time.Millisecond
 
+// With minLongWaitProcessorCount processors it keeps its own for longWaitTimeout. Whenever all of them have been idle, the next
+// system call makes Go's monitor thread poll every 20 µs again, which was a quarter of a saving peer's CPU time (journal/cost-of-a-save.md).
+const longWaitTimeout, minLongWaitProcessorCount = 100 * time.Millisecond, 4
+
 // Calls that cannot block bypass Go's scheduler. A reply wakes its caller, which on a busy machine takes the reader's core. Go
 // would take that for a blocked call, and wake two more threads (journal/cpu-per-request.md).
 
@@ -55,14 +59,14 @@ func appendVector(vector []unix.Iovec, parts ...[]byte) []unix.Iovec {
 // hasRawWaiter limits the process to one processor that is held by a waiting reader.
 var hasRawWaiter atomic.Bool
 
-// waitWithProcessor waits for a request for up to briefWaitTimeout, unless Go has no processor to spare. It bypasses Go's
+// waitWithProcessor waits for a request for up to duration, unless Go has no processor to spare. It bypasses Go's
 // scheduler, which would nearly double the CPU time of requests that are 1 ms apart (journal/cpu-per-byte.md).
-func waitWithProcessor(device int) (hasWaited bool) {
+func waitWithProcessor(device int, duration time.Duration) (hasWaited bool) {
 	if runtime.GOMAXPROCS(0) == 1 || hasRawWaiter.Swap(true) {
 		return false
 	}
 	defer hasRawWaiter.Store(false)
-	descriptor, timeout := unix.PollFd{Fd: int32(device), Events: unix.POLLIN}, unix.NsecToTimespec(briefWaitTimeout.Nanoseconds())
+	descriptor, timeout := unix.PollFd{Fd: int32(device), Events: unix.POLLIN}, unix.NsecToTimespec(duration.Nanoseconds())
 	// Go's signal for a preemption or a garbage collection ends the wait.
 	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptor)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return true

@@ -3,6 +3,7 @@ package fusechannel
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -235,10 +236,15 @@ func (r *reader) receiveRequest(buffer []byte) int {
 
 // waitForRequest may also return without one. It keeps the pin only while requests are frequent.
 func (r *reader) waitForRequest() {
-	if time.Since(r.lastRequestTime) > briefWaitTimeout {
-		r.pin.release()
+	idleTime := time.Since(r.lastRequestTime)
+	if idleTime <= briefWaitTimeout {
+		if !waitWithProcessor(r.device, briefWaitTimeout) {
+			waitForDevice(r.device, int(briefWaitTimeout.Milliseconds()))
+		}
+		return
+	}
+	r.pin.release()
+	if idleTime > longWaitTimeout || runtime.GOMAXPROCS(0) < minLongWaitProcessorCount || !waitWithProcessor(r.device, longWaitTimeout) {
 		waitForDevice(r.device, -1)
-	} else if !waitWithProcessor(r.device) {
-		waitForDevice(r.device, int(briefWaitTimeout.Milliseconds()))
 	}
 }
