@@ -10,7 +10,7 @@ import (
 const (
 	// maxTileAmplification is how much larger than its tiles such a file may be, and maxBackedTileAmplification is that for
 	// a task that is expected to read much more.
-	maxTileAmplification, maxBackedTileAmplification = 5, 10
+	maxTileAmplification, maxBackedTileAmplification = 4, 10
 	// A profile has listed all of its tiled files once the task has used settledUseCount other files since the last.
 	settledUseCount = 64
 	// A listed whole file is distant while more than maxPrecedingTiledCount unopened tiled files precede it.
@@ -38,7 +38,7 @@ func predictTileBytes(f *file) int64 {
 	switch known := f.class.getPattern(); {
 	case !known.isKnown:
 		return f.listedTileBytes
-	case known.readBytes > known.prefixLength:
+	case known.readBytes > known.prefixLength && known.runLength == 0: // A long run is predicted as a stream.
 		return known.readBytes
 	}
 	return 0
