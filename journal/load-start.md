@@ -45,6 +45,27 @@ The reserve is 2 MiB and a hundredth of the bytes read. Every root that the walk
 
 Not kept: carrying the spent part of an allowance over when that falls. It also proposed the caches, but let the walk waste 103 MiB. And a reserve that is always open took room from the data of a task that waits for nothing, so it opens after eight missed lookups.
 
+A merge then let a profile's files use that reserve, since they were planned after the walk in one pass. The test of the wrong profile failed in a quarter of its runs, which showed it.
+
+On real machines, the most lookups that one peer missed in a peak were 2,441 before (32 peers), and 539 and 453 afterwards (64 peers). Those counts include the read-backs of saves, and the later build also ends a profile's trace sooner.
+
+## Textures during a crowd's layers
+
+On 495 machines the textures took 12.0 s, and the caches, which are as large, 10.7. The walk did not leave `layers/`, since nothing showed that the task would. At the first texture it therefore
+found three levels of directories in sequence, and predicted one directory until the task entered a second.
+
+In a crowd, a subtree with 128 used files and no other suffix now counts as one kind of a shot's files. The walk loads the roots of its siblings, and their files of up to 1 MiB, within half of the allowance. A task that reads tiles wants those
+files whole too. All textures would fill more of the link, but a farm's first tasks look like a crowd.
+
+| On the fake tree | Without | With |
+|---|---|---|
+| MiB of other kinds that are proposed when the layers end | 0 | 10 |
+| MiB that are proposed after four textures | 5 | 58 |
+| Missed lookups of textures | 10 | 0 |
+| A sparse task's wasted share of its bytes | 0.05-0.06 | 0.06-0.07 |
+
+At first a sparse task also expected to read all of a sibling, and wasted up to 0.23 on caches. The start allowance of 24 MiB bounds the gain: the layers' idle 2 s would carry 120 MiB.
+
 ## What remains
 
 On the one machine: nine levels of directories before the profile is found, at two round trips each (90 ms); 75 ms until all layers have arrived, during which the task already reads; and

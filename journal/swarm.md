@@ -250,3 +250,41 @@ A reader whose named sources are gone waits 0.3 s for each window of such blocks
 | Its mean request for a tile, ms | 10.3 | 8.1 |
 
 So runs seldom form: a reader that keeps up with the crowd finds few blocks that most sources have.
+
+## Messages in a crowd of 495
+
+The first crowd of 088713a on 495 machines took 25.1/33.1 s, and plain TCP 17.6/28.4. Each peer made 4,350 fetches and sent 7,300 other messages, and some sent 25,000. It dialed 205 holders, which declined 199 blocks.
+The peers with the most messages had spent part of the load outside the crowd's mode, in which urgent messages leave every 0.25 ms and blocks go to their holders at once. One answer without demand could end that mode.
+
+The event model now also charges 7 s for reading a GiB through the mount and 1 ms for each file, and draws each machine's stolen share. These are single seeds, median/p99. Differences under 2% of a median, or 5% of a p99, are noise.
+
+    go test ./internal/replication/swarm -run EventModel -v -peers 200 -shot-mib 384 -window-mib 192 -gibibyte-cost 10s -stolen 0.1 -stolen-sigma 0.8
+
+| Change, by itself | Load, s | All messages | Swarm messages | Kept |
+|---|---|---|---|---|
+| None | 9.69/12.77 | 6,036/9,495 | 1,810/5,294 | |
+| A large crowd keeps its spread for 16 answers without demand. Declines fall from 102 to 67 | 9.51/12.92 | 5,482/9,922 | 1,482/6,030 | Yes |
+| Offers go with the answers to requests | 9.65/13.06 | 5,555/10,385 | 1,379/6,556 | Yes |
+| Urgent messages every 30 instead of 12 ms | 9.69/12.98 | 5,573/10,719 | 1,425/7,659 | With 20 |
+| Pairs of blocks, delimited by their hashes, that share one order and one request | 9.76/13.08 | 5,551/8,971 | 1,821/5,500 | No |
+| Groups of up to four | 9.85/12.74 | 5,353/8,724 | 1,980/5,666 | No: they save a tenth of the messages, and no time |
+| A large block's want is not repeated when it becomes urgent | 9.75/13.34 | 5,689/9,218 | 1,519/5,023 | No |
+| A due block waits 600 instead of 250 ms for a neighbor | 9.69/13.09 | 6,035/9,405 | 1,843/5,246 | No |
+
+| Each row adds to the one before | Load, s | All messages | Swarm messages |
+|---|---|---|---|
+| The spread is kept | 9.51/12.92 | 5,482/9,922 | 1,482/6,030 |
+| A peer that sends over 100 messages a second uses the crowd's intervals | 9.44/13.28 | 5,347/8,411 | 1,370/5,085 |
+| Other messages every 200 instead of 100 ms | 9.43/12.33 | 4,985/6,677 | 990/3,101 |
+| Offers with answers | 9.33/12.37 | 4,703/6,361 | 719/2,952 |
+| Urgent ones every 25 ms | 9.30/12.48 | 4,427/5,915 | 533/2,230 |
+
+With 495 peers and the kept values, the load falls from 9.93/12.58 to 9.60/11.45 s, the layers from 2.25/3.62 to 1.91/3.14, and the swarm messages from 2,062/4,735 to 913/2,093.
+
+**A wrong guess**: that the window is too short for the nine hops of a block among 495. A limit of 192 instead of 64 MiB changed the load of 300 modelled peers by 1%.
+
+### What stands in the way
+
+A fifth of the real peers sent under 0.75 shots, so the median one sent 1.22, which is 21 s of its link. They had fallen behind the others, and so had nothing to offer. Their peers used as much processor time as those
+that also sent a whole shot, which suggests contended hosts. They could serve each other, if sources named them to one another. That was not built: sending costs about half as much as receiving and reading, and they are the p99.
+The model has a ratio of only 1.10, so it could not have shown the balance. On 64 real machines the median peer sends 1.02 shots, and the first crowd takes 1.08 times as long as plain TCP.

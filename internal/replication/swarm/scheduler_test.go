@@ -215,3 +215,30 @@ func TestFewReadersMakeNoSmallOrAwaitedBlockWait(t *testing.T) {
 	d.scheduler.AddWant(0, newRequest(d.random, 4<<10), nil, swarm.Need{Urgency: swarm.Due}, false)
 	require.Len(t, d.scheduler.GetPlan(0).Transfers, 2)
 }
+
+func TestLargeCrowdOutlastsAFewAnswersWithoutDemand(t *testing.T) {
+	scheduler := newDriver(t, 0).scheduler
+	scheduler.RecordHolderAnswer(0, true, swarm.Demand{Readers: []*peers.Peer{{}}, RequestCount: 8})
+	for answerCount := 1; answerCount <= 16; answerCount++ {
+		require.Positive(t, scheduler.GetCrowdEndTime(0), "before answer %d", answerCount)
+		scheduler.RecordHolderAnswer(0, false, swarm.Demand{})
+	}
+	require.Zero(t, scheduler.GetCrowdEndTime(0), "a lone reader waits for no offers")
+}
+
+func TestSteadyUrgentOffersAreBatchedOutsideACrowd(t *testing.T) {
+	d, reader, messageCount, offerCount := newDriver(t, 0), &peers.Peer{}, 0, 0
+	for now := time.Millisecond; now <= 2*time.Second; now += time.Millisecond {
+		want := swarm.Message{Peer: reader, Wants: []blockslice.Request{newRequest(d.random, blockslice.MaxBlockSize)}, UrgentCount: 1}
+		d.scheduler.HandleMessage(now, want, func(blockslice.Request) bool { return true })
+		for _, message := range d.scheduler.GetPlan(now).Messages {
+			messageCount, offerCount = messageCount+1, offerCount+len(message.Offers)
+		}
+		if now == 20*time.Millisecond {
+			require.Equal(t, 20, messageCount, "a short burst is not delayed")
+		}
+	}
+	require.Less(t, messageCount, 300)
+	offerCount += len(d.scheduler.TakeMessage(2*time.Second, reader).Offers)
+	require.Equal(t, 2000, offerCount)
+}
