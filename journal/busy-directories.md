@@ -115,4 +115,5 @@ Options that we did not take:
 - **Forwarding every operation that follows another peer's within 250 ms**, without the question, was as fast (113/143 and 175/267 ms in the last two rows). But two users who
   merely take turns would then depend on a third machine.
 
-What remains: a batch still stores each leaf that it touches, so a slow holder of any of them delays all writers. A log of recent changes in the directory's root would make it one block.
+What remains: a batch still stores each leaf that it touches, so a slow holder of any of them delays all writers. [A log in the root](directory-log.md) has since made it one block, and
+[an owner](directory-owners.md) has replaced the batcher and its summaries. That entry also explains the conflicts.
