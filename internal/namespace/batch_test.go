@@ -56,14 +56,13 @@ func TestConcurrentCreatesShareDirectoryVersions(t *testing.T) {
 func TestOperationsApplyOnceWhenOwnerRepliesAreLost(t *testing.T) {
 	runOnCluster(t, 8, func(t *testing.T, cluster *namespacetest.Cluster) {
 		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
-		origins := cluster.Namespaces[:4]
-		time.AfterFunc(100*time.Millisecond, func() {
-			owner := getOwner(t, origins[0], directory.Identity)
-			assert.NotEmpty(t, owner)
-			for _, peer := range cluster.Peers[:len(origins)] {
-				cluster.Network.SetReachable(owner, peer.Name, peer.Name == owner)
-			}
-		})
+		// The owner is no origin, because it may be cut off from every holder of a block.
+		owner, err := cluster.Namespaces[7].Tree.Ring.ClaimDirectory(t.Context(), pointer.DirectoryClaim{Directory: directory.Identity})
+		require.NoError(t, err)
+		origins := cluster.Namespaces[:3]
+		for _, peer := range cluster.Peers[:len(origins)] {
+			time.AfterFunc(100*time.Millisecond, func() { cluster.Network.SetReachable(owner, peer.Name, false) })
+		}
 		raceToCreate(t, origins, "frames", 4, 40)
 		forwardedCount := uint64(0)
 		for _, peer := range cluster.Peers {
