@@ -26,7 +26,7 @@ const (
 	// walkPollWait replaces it until the filter is known, so that a follower soon sends that.
 	walkPollWait = 100 * time.Millisecond
 	// MinPollInterval bounds a follower's rate of requests while it keeps up.
-	MinPollInterval = 25 * time.Millisecond
+	MinPollInterval = 40 * time.Millisecond
 
 	loadConcurrency = 32
 

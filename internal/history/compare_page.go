@@ -51,9 +51,9 @@ func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, aft
 }
 
 // mergeEntries merges the first pageSize names of two sorted lists, without the equal entries for which isSkipped holds. lastName is
-// empty unless it has taken that many.
+// empty if it has reached the end of both directories. It returns at most comparisonPageSize rows.
 func mergeEntries(entries [2][]version.Entry, pageSize int, isSkipped func(version.Entry) bool) (rows []comparisonRow, lastName string) {
-	for range pageSize {
+	for count := 0; count < pageSize && len(rows) < comparisonPageSize; count++ {
 		if len(entries[0])+len(entries[1]) == 0 {
 			return rows, ""
 		}

@@ -4,8 +4,12 @@ import (
 	"context"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
+
+// ErrNoFeed is the error of a read of the feed before its start.
+var ErrNoFeed = errkind.Unsupported.Errorf("the change feed starts at format level 4; `pumalo ring nodes` shows the nodes to upgrade or revoke")
 
 // Feed is the ring's record of which identities each commit has swapped.
 type Feed interface {
@@ -15,7 +19,7 @@ type Feed interface {
 
 	// ReadFeed returns the commits that follow query.After and match query, without a gap and in commit order. It needs no
 	// majority. It fails with errkind.Expired if After is past retention, or precedes the start of the feed or a restore of the
-	// ring, with errkind.NotFound if it is in the future, and with errkind.Unsupported if the feed has not started.
+	// ring, with errkind.NotFound if it is in the future, and with ErrNoFeed if the feed has not started.
 	ReadFeed(ctx context.Context, query FeedQuery) (FeedPage, error)
 }
 

@@ -13,7 +13,7 @@ import (
 
 const (
 	// feedScanInterval is the least time between two scans for one waiting request, so that a commit wakes few of them.
-	feedScanInterval = 25 * time.Millisecond
+	feedScanInterval = 40 * time.Millisecond
 	maxFeedWait      = 5 * time.Second
 )
 
@@ -27,7 +27,7 @@ func (r *replica) readFeed(ctx context.Context, query *ringpb.FeedQuery) (*ringp
 	defer cancel()
 	defer context.AfterFunc(r.lifetime, cancel)()
 	filter := state.NewFeedFilter(query.Filter)
-	for afterIndex := query.AfterIndex; ; {
+	for {
 		header := r.newHeader() // first, so that a page that reaches the end of the feed covers its commit index
 		page, err := r.store.ReadFeed(query, filter)
 		if err != nil {
@@ -37,13 +37,14 @@ func (r *replica) readFeed(ctx context.Context, query *ringpb.FeedQuery) (*ringp
 			page.Header = header
 			return page, nil
 		}
-		if page.LastIndex > afterIndex { // Commits are arriving, and none matches.
+		if page.LastIndex > query.AfterIndex { // Commits are arriving, and none matches.
 			goroutine.Sleep(ctx, feedScanInterval)
+		} else {
+			select {
+			case <-r.store.GetFeedSignal(id.CommitIndex(page.LastIndex)):
+			case <-ctx.Done():
+			}
 		}
-		select {
-		case <-r.store.GetFeedSignal(id.CommitIndex(page.LastIndex)):
-		case <-ctx.Done():
-		}
-		afterIndex, query.AfterIndex = page.LastIndex, page.LastIndex
+		query.AfterIndex = page.LastIndex
 	}
 }

@@ -1,6 +1,7 @@
 package ring_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,7 +9,9 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
+	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 // followFeed sends each commit of the feed, until the test ends.
@@ -73,6 +76,31 @@ func TestFeedFollowerLeavesAMemberThatIsCutOffFromTheLeader(t *testing.T) {
 				f.Network.Heal()
 				time.Sleep(5 * time.Second)
 			}
+		}
+	})
+}
+
+func TestFeedStartsAtTheSameCommitOnEveryMember(t *testing.T) {
+	var isAllowed atomic.Bool
+	runWithRing(t, ringtest.Options{AllowsFeed: isAllowed.Load}, func(f *fixture) {
+		f.incrementCounter()
+		last := f.incrementCounter()
+		_, err := f.client.ReadFeed(f.newContext(), pointer.FeedQuery{After: last.Index})
+		require.Same(f.t, pointer.ErrNoFeed, err, "no member is asked")
+
+		isAllowed.Store(true)
+		first := f.incrementCounter()
+		isAllowed.Store(false)
+		f.incrementCounter()
+		time.Sleep(time.Second)
+		for _, member := range f.Members {
+			var page ringpb.FeedPage
+			endpoint := f.Network.NewEndpoint("reader-of-"+member.Name, rpc.RolePeer)
+			require.NoError(f.t, endpoint.Call(f.newContext(), member.Name, ringpb.MethodReadFeed, &ringpb.FeedQuery{AfterIndex: uint64(last.Index)}, &page))
+			require.NoError(f.t, endpoint.Close())
+			require.EqualValues(f.t, last.Index, page.OldestIndex)
+			require.Len(f.t, page.Rows, 2)
+			require.EqualValues(f.t, first.Index, page.Rows[0].CommitIndex)
 		}
 	})
 }

@@ -37,6 +37,9 @@ func (r *runner) runWithFollowers(ctx context.Context, action func() error) erro
 		if feeds[number], _ = client.(pointer.Feed); feeds[number] == nil || !feeds[number].HasFeed() {
 			return errkind.Unsupported.Errorf("--followers needs a change feed, which a ring starts only with at least 3 --witnesses")
 		}
+		if _, err := feeds[number].ReadFeed(ctx, pointer.FeedQuery{After: startIndex}); err != nil { // opens the connection
+			return err
+		}
 	}
 	followCtx, stop := context.WithCancel(ctx)
 	delays, startTime := make([]histogram, 1), time.Now()

@@ -1,6 +1,7 @@
 package ringclient
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,11 @@ func (c *Client) listFeedMembers() []string {
 
 // ReadFeed implements pointer.Feed.
 func (c *Client) ReadFeed(ctx context.Context, query pointer.FeedQuery) (pointer.FeedPage, error) {
+	if !c.HasFeed() { // A member of an earlier release has no such method, and would be asked until ctx ends.
+		if _, err := c.getLastKnownHeader(ctx); !c.HasFeed() {
+			return pointer.FeedPage{}, cmp.Or(err, pointer.ErrNoFeed)
+		}
+	}
 	request := &ringpb.FeedQuery{AfterIndex: uint64(query.After), UntilIndex: uint64(query.Until), WaitNanoseconds: int64(query.Wait),
 		Filter: query.Filter, OmitsVersions: query.OmitsVersions}
 	var page *ringpb.FeedPage
@@ -55,7 +61,7 @@ func (c *Client) ReadFeed(ctx context.Context, query pointer.FeedQuery) (pointer
 		position, err := c.callEachMember(ctx, addresses, query.Wait+timeout, func(ctx context.Context, address string) (*ringpb.Header, error) {
 			page = &ringpb.FeedPage{}
 			err := c.config.Transport.Call(ctx, address, ringpb.MethodReadFeed, request, page)
-			if errkind.Of(err) == errkind.Unsupported && c.HasFeed() {
+			if errkind.Of(err) == errkind.Unsupported {
 				err = errkind.Unavailable.Errorf("the ring member at %s has not applied the start of the change feed", address)
 			}
 			return page.Header, err

@@ -32,6 +32,9 @@ type Options struct {
 	WitnessCount  int           // of the witnesses that Start adds
 	OutageTimeout time.Duration // of the clients
 
+	// AllowsFeed is as in ring.Config.
+	AllowsFeed func() bool
+
 	// WrapFS, if not nil, is applied to a member's disk at each start, to inject errors or delays.
 	WrapFS func(member *Member, disk vfs.FS) vfs.FS
 }
@@ -123,8 +126,8 @@ func (m *Member) NewConfig() ring.Config {
 	options := m.cluster.options
 	config := ring.Config{
 		Name: m.Name, FS: m.Disk, Directory: DataDirectory, RuntimeFS: m.RuntimeDisk, RuntimeDirectory: "/run", Retention: options.Retention,
-		LeaseClock: lease.ReadWallTime,
-		Now:        func() time.Time { return time.Now().Add(time.Duration(m.ClockOffset.Load())) },
+		LeaseClock: lease.ReadWallTime, AllowsFeed: options.AllowsFeed,
+		Now: func() time.Time { return time.Now().Add(time.Duration(m.ClockOffset.Load())) },
 	}
 	for _, member := range m.cluster.Members {
 		config.InitialMembers = append(config.InitialMembers, ring.Member{Name: member.Name, Address: member.Name})

@@ -17,7 +17,8 @@ import (
 // all rows without versions, in chunks, so that a row costs no key of its own (journal/change-feed.md).
 
 const (
-	maxFeedTailBytes = 32 << 20
+	maxFeedTailBytes = 16 << 20
+	feedArenaBytes   = 256 << 10
 	feedRowOverhead  = 80 // of a feedRow in memory
 	feedChunkBytes   = 12 << 10
 	// feedRowHeaderSize is that of the commit index, commit time, directory count and flag, and identity count.
@@ -30,6 +31,8 @@ type feedRow struct {
 	directories      []byte // packed
 	swaps            []byte // packed; only the identities in a row from the database
 	unlinksDirectory bool
+	// soleKey, if not zero, is the filter key of the only directory. It saves a scan of the tail the read of directories.
+	soleKey uint32
 }
 
 // feedTail has every row after afterIndex. Rows are never changed in place, so a reader needs the lock only to copy the slice.
@@ -37,6 +40,8 @@ type feedTail struct {
 	rows       []feedRow
 	afterIndex uint64
 	byteCount  int
+	// arena has the bytes of the newest rows, so that a commit allocates nothing.
+	arena []byte
 	// appended, if not nil, is closed by the next entry that adds a row.
 	appended chan struct{}
 }
@@ -59,9 +64,17 @@ func (s *Store) appendFeedRowLocked(transaction *ringpb.Transaction) {
 	if s.metadata.FeedStart == nil || len(transaction.Swaps) == 0 {
 		return
 	}
-	data, tail := slices.Concat(transaction.Directories, transaction.Swaps), &s.feedTail
+	tail, size := &s.feedTail, len(transaction.Directories)+len(transaction.Swaps)
+	if cap(tail.arena)-len(tail.arena) < size {
+		tail.arena = make([]byte, 0, max(size, feedArenaBytes))
+	}
+	tail.arena = append(append(tail.arena, transaction.Directories...), transaction.Swaps...)
+	data := tail.arena[len(tail.arena)-size:]
 	row := feedRow{index: s.metadata.CommitIndex, unixNano: s.metadata.UnixNano, unlinksDirectory: len(transaction.UnlinkedDirectories) > 0,
 		directories: data[:len(transaction.Directories)], swaps: data[len(transaction.Directories):]}
+	if len(row.directories) == ringpb.IdentitySize {
+		row.soleKey = decodeFilterKey(row.directories)
+	}
 	s.pending.feed, tail.rows = append(s.pending.feed, row), append(tail.rows, row)
 	for tail.byteCount += row.getSize(); tail.byteCount > maxFeedTailBytes; tail.rows = tail.rows[1:] {
 		tail.afterIndex, tail.byteCount = tail.rows[0].index, tail.byteCount-tail.rows[0].getSize()
@@ -154,10 +167,12 @@ func (s *Store) scanStoredFeed(afterIndex, untilIndex uint64, visit func(*feedRo
 	return errors.Join(err, view.close())
 }
 
-// scanFeedTail is scanStoredFeed for rows in memory.
-func scanFeedTail(rows []feedRow, afterIndex uint64, visit func(*feedRow) bool) {
+// scanFeedTail is scanStoredFeed for rows in memory. It may omit those that filter rejects.
+func scanFeedTail(rows []feedRow, afterIndex uint64, filter *FeedFilter, visit func(*feedRow) bool) {
 	position, _ := slices.BinarySearchFunc(rows, afterIndex+1, func(row feedRow, index uint64) int { return cmp.Compare(row.index, index) })
-	for position < len(rows) && visit(&rows[position]) {
-		position++
+	for ; position < len(rows); position++ {
+		if row := &rows[position]; (filter == nil || row.soleKey == 0 || filter.hasBit(row.soleKey)) && !visit(row) {
+			return
+		}
 	}
 }

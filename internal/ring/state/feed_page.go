@@ -41,6 +41,8 @@ func NewFeedFilter(keys []uint32) *FeedFilter {
 
 func (f *FeedFilter) setBit(key uint32) { f.bits[key>>22] |= 1 << (key & 63) }
 
+func (f *FeedFilter) hasBit(key uint32) bool { return f.bits[key>>22]&(1<<(key&63)) != 0 }
+
 // decodeFilterKey is pointer.GetFeedFilterKey for the first of the packed directories.
 func decodeFilterKey(directories []byte) uint32 {
 	return binary.BigEndian.Uint32(directories[ringpb.IdentitySize-4:])
@@ -50,7 +52,7 @@ func decodeFilterKey(directories []byte) uint32 {
 func (f *FeedFilter) matchRow(row *feedRow) bool {
 	isMatch := f == nil || len(row.directories) == 0
 	for rest := row.directories; len(rest) > 0 && !isMatch; rest = rest[ringpb.IdentitySize:] {
-		if key := decodeFilterKey(rest); f.bits[key>>22]&(1<<(key&63)) != 0 {
+		if key := decodeFilterKey(rest); f.hasBit(key) {
 			_, isMatch = slices.BinarySearch(f.keys, key)
 			isMatch = isMatch || f.addedKeys[key]
 		}
@@ -71,7 +73,7 @@ func (s *Store) checkFeedCursorLocked(afterIndex uint64) error {
 	start, restoredIndex, horizon := s.metadata.FeedStart, s.metadata.Membership.GetRestoredIndex(), uint64(s.getHorizonLocked())
 	switch {
 	case start == nil:
-		return errkind.Unsupported.Errorf("the change feed starts at format level 4; `pumalo ring nodes` shows the nodes to upgrade or revoke")
+		return pointer.ErrNoFeed
 	case afterIndex < restoredIndex:
 		return errkind.Expired.Errorf("@%d precedes a restore or recovery of the ring, which may have lost later commits: the change feed continues from @%d",
 			afterIndex, s.getOldestFeedCursorLocked())
@@ -118,7 +120,7 @@ func (s *Store) ReadFeed(query *ringpb.FeedQuery, filter *FeedFilter) (*ringpb.F
 		return true
 	}
 	if isInTail {
-		scanFeedTail(tailRows, query.AfterIndex, visit)
+		scanFeedTail(tailRows, query.AfterIndex, filter, visit)
 	} else if err := s.scanStoredFeed(query.AfterIndex, page.LastIndex, visit); err != nil {
 		return nil, err
 	}
