@@ -15,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 func runWithSeeds(t *testing.T, test func(t *testing.T, peer *namespace.Namespace, commit func() id.CommitIndex, random *rand.Rand)) {
@@ -97,6 +98,31 @@ func TestRevertsInReverseOrderRestoreEachTree(t *testing.T) {
 				}
 				require.Equal(t, describeTree(t, peer, index-1), describeTree(t, peer, peer.Tree.Ring.GetObservedIndex()), "@%d", index)
 			}
+		}
+	})
+}
+
+func TestRevertRefusesACommitWithHiddenChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, peer := t.Context(), namespacetest.Start(t, namespacetest.Options{PeerCount: 3}).Namespaces[0]
+		request := newRootRequest("")
+		var entries []namespace.Entry
+		for _, mode := range []uint32{0o777, 0o733} {
+			directory, err := peer.Create(ctx, request.Credentials, namespace.Entry{Directory: id.RootIdentity, Name: fmt.Sprintf("%o", mode)},
+				namespace.NewNode{Kind: version.KindDirectory, Mode: mode})
+			require.NoError(t, err)
+			entries = append(entries, namespace.Entry{Directory: directory.Identity, Name: "file"})
+		}
+		created, err := peer.Create(ctx, request.Credentials, entries[1], namespace.NewNode{Kind: version.KindFile, Mode: 0o666})
+		require.NoError(t, err)
+		moved, err := peer.Rename(ctx, request.Credentials, entries[1], entries[0], namespace.RenameReplace)
+		require.NoError(t, err)
+
+		request.Credentials = &namespace.Credentials{UID: 1000, GID: 1000}
+		for index, expectedErr := range map[id.CommitIndex]error{created.Pointer.Index: errkind.NotFound, moved.Node.Pointer.Index: errkind.AccessDenied} {
+			_, _, err = history.New(history.Config{Namespace: peer}).Revert(ctx, request, index, moved.Node.Pointer.Index)
+			require.ErrorIs(t, err, expectedErr)
+			require.NotContains(t, err.Error(), "733")
 		}
 	})
 }
