@@ -45,3 +45,13 @@ The size of a transaction makes no difference that these runs can show. 10,000 d
 One copy added 241 MB to the four stores, for three copies of every root and directory. The import's content alone is 1,686 MB in three
 copies. Of the 241 MB, about 180 MB are the files of up to 16 KiB, whose content is part of their root block. Sharing those would need
 another version format, and would cost each read of a small file a second block.
+
+With files of a few bytes, three peers and stores on a tmpfs, at a load average over 130, one run each on a peer that had just started:
+
+| Files | Seconds | The peer's peak memory, from 0.24 GB |
+|---|---|---|
+| 104,223 | 6.0 | 0.74 GB |
+| 1,042,230 | 55 | 1.45 GB |
+
+The copy itself holds two transactions, and the hard links whose other names are still ahead. The rest of the growth was not profiled; the peer's caches and its store's index grow too.
+After SIGINT of the command the staging directory was gone within 3 s, and after SIGKILL of the peer within 8 s of its restart.
