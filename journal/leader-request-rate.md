@@ -81,3 +81,9 @@ On the fake clock, with 100 clients that check every commit and read (`TestRelay
 | The leader and one relay are cut off | 956 |
 
 A client that counted one confirmation too many failed `TestRelayInAMinorityConfirmsNoRead`. Twelve seeds of the simulation passed with every small request relayed.
+
+The first version tried the next relay 20 ms after each failure, and kept a relay until it failed. Reading it again showed two faults. With only the leader upgraded, nearly every request would have failed once and
+probed all members. And a rolling restart would have left all clients on one or two followers. The pause now grows, and the choice expires.
+
+Real processes, with the rates multiplied so that 16 mounts use relays: 28,800 saves, while a follower, three peers and the leader were paused in turn for 3-4 s, and then the next leader and a peer were killed.
+None failed, no read was wrong, and they took 28/469 ms (p50/p99), at most 751. That is one run. The gain at a loaded leader has not been measured here.

@@ -167,3 +167,22 @@ func TestRelayInAMinorityConfirmsNoRead(t *testing.T) {
 		f.Network.Heal()
 	})
 }
+
+func TestClientsStopTryingUnreachableRelays(t *testing.T) {
+	runWithRing(t, relayRingOptions, func(f *fixture) {
+		followers := f.listFollowers()
+		load := startCounterLoad(f, 100, 25*time.Millisecond)
+		defer load.stop()
+		isolated := load.endpoints[:4]
+		for _, endpoint := range isolated {
+			for _, follower := range followers {
+				f.Network.SetReachable(endpoint.Address(), follower.Name, false)
+			}
+		}
+		time.Sleep(1500 * time.Millisecond)
+		relayedCount, directCount := countSentMessages(isolated, "ring.Relay"), countSentMessages(isolated, "ring.Commit")
+		time.Sleep(500 * time.Millisecond)
+		relayedCount, directCount = countSentMessages(isolated, "ring.Relay")-relayedCount, countSentMessages(isolated, "ring.Commit")-directCount
+		require.Less(f.t, 2*relayedCount, directCount)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,26 +24,28 @@ const (
 
 	// silenceTimeout is how long a request waits for a relay from which nothing arrives.
 	silenceTimeout = 150 * time.Millisecond
-	// For failurePause after a relay has failed, requests go to the leader. The next relay follows.
-	failurePause = 20 * time.Millisecond
+	// After a relay has failed, requests go to the leader for a pause, and then to the next relay. The pause grows fourfold until
+	// a relay answers, because all may be unreachable or of an earlier release.
+	minFailurePause, maxFailurePause = 20 * time.Millisecond, 20 * time.Second
+	// choiceLifetime is how long a client keeps its relay. A follower that has restarted thus regains its share.
+	choiceLifetime = 30 * time.Second
 )
 
 // Client sends one ring client's requests through relays. It is safe for concurrent use.
 type Client struct {
 	transport rpc.Transport
 
-	meter       Meter
-	leaderRate  atomic.Uint32
-	offset      atomic.Uint32 // selects the relay
-	failureTime atomic.Pointer[time.Time]
+	meter      Meter
+	leaderRate atomic.Uint32
+
+	mutex                     sync.Mutex
+	offset                    uint32 // selects the relay
+	choiceExpiry, pauseExpiry time.Time
+	pause                     time.Duration // zero after an answer
 }
 
 // NewClient returns a client that uses no relay until ObserveHeader has shown a loaded leader.
-func NewClient(transport rpc.Transport) *Client {
-	c := &Client{transport: transport}
-	c.offset.Store(rand.Uint32())
-	return c
-}
+func NewClient(transport rpc.Transport) *Client { return &Client{transport: transport} }
 
 // ObserveHeader takes the header of any answer.
 func (c *Client) ObserveHeader(header *ringpb.Header) {
@@ -69,11 +72,29 @@ func (c *Client) FindRoute(membership *ringpb.Membership, leaderID uint64, metho
 		return nil
 	}
 	followers := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == leaderID })
-	if failureTime := c.failureTime.Load(); len(followers) == 0 || failureTime != nil && time.Since(*failureTime) < failurePause {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if len(followers) == 0 || now.Before(c.pauseExpiry) {
 		return nil
 	}
-	offset := c.offset.Load()
-	return &Route{c, membership.FindByID(followers[offset%uint32(len(followers))]).Address, offset, leaderID, method, request}
+	if now.After(c.choiceExpiry) {
+		c.offset, c.choiceExpiry = rand.Uint32(), now.Add(choiceLifetime)
+	}
+	return &Route{c, membership.FindByID(followers[c.offset%uint32(len(followers))]).Address, c.offset, leaderID, method, request}
+}
+
+// recordOutcome counts the failures of concurrent calls once.
+func (r *Route) recordOutcome(isAnswered bool) {
+	c := r.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isAnswered {
+		c.pause = 0
+	} else if c.offset == r.offset {
+		c.offset, c.pause = c.offset+1, min(max(4*c.pause, minFailurePause), maxFailurePause)
+		c.pauseExpiry = time.Now().Add(c.pause)
+	}
 }
 
 // Call is rpc.Transport.Call at the leader. For a read it also returns the headers of followers, each from during the call.
@@ -90,6 +111,7 @@ func (r *Route) Call(ctx context.Context, response rpc.Message) (followerHeaders
 	var result ringpb.RelayResult
 	request := &ringpb.RelayRequest{LeaderId: r.leaderID, MethodId: uint32(r.method.ID), Payload: encodeMessage(r.request)}
 	if err = c.transport.Call(callCtx, r.address, ringpb.MethodRelay, request, &result); err == nil && result.ErrorKind == 0 {
+		r.recordOutcome(true)
 		return result.FollowerHeaders, rpc.Decode(r.method, result.Payload, response)
 	}
 	if err == nil {
@@ -98,8 +120,7 @@ func (r *Route) Call(ctx context.Context, response rpc.Message) (followerHeaders
 		err = errkind.OutcomeUnknown.Errorf("ring member %s has not answered a relayed %s in %s", r.address, r.method.Name, time.Since(startTime))
 	}
 	if kind := errkind.Of(err); ctx.Err() == nil && (kind == errkind.Unavailable || kind == errkind.OutcomeUnknown) {
-		c.offset.CompareAndSwap(r.offset, r.offset+1)
-		c.failureTime.Store(new(time.Now()))
+		r.recordOutcome(false)
 	}
 	return nil, err
 }
