@@ -200,7 +200,11 @@ const maxWriteSize = chunkSize + 16<<10
 
 func (q *frameQueue) writeWithoutBlocking() {
 	var remainder []byte
-	batch := q.takeBatch(maxWriteSize, false)
+	limit := maxWriteSize
+	if paceRate > 0 {
+		limit = largePayloadSize - 1024
+	}
+	batch := q.takeBatch(limit, false)
 	if batch != nil {
 		var err error
 		if remainder, err = q.stream.write(batch.data, false); err != nil {

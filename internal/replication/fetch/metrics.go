@@ -6,6 +6,7 @@ import (
 )
 
 type metrics struct {
+	trace                                                              tileTrace
 	memoryReadBytes, diskCacheReadBytes, storeReadBytes, peerReadBytes prometheus.Counter
 
 	servedBytes, declinedHotBlocks                               prometheus.Counter
@@ -24,6 +25,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		Name: "read_bytes_total", Help: "Bytes of blocks that this peer read, by where it found them.",
 	}, []string{"source"})
 	return &metrics{
+		trace:               newTileTrace(factory),
 		memoryReadBytes:     readBytes.WithLabelValues("memory_cache"),
 		diskCacheReadBytes:  readBytes.WithLabelValues("disk_cache"),
 		storeReadBytes:      readBytes.WithLabelValues("store"),
