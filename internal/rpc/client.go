@@ -36,7 +36,6 @@ var (
 type callResult struct {
 	payload   []byte
 	errorKind errkind.Kind
-	header    frameHeader
 	lossCause error // the connection ended first
 }
 
@@ -124,8 +123,7 @@ func (c *clientConnection) readResponses() error {
 		c.mutex.Unlock()
 		switch {
 		case isAnswered && call.results != nil:
-			header.kernelTime, header.readTime = c.stream.socket.reads.kernelTime, time.Now().UnixNano()
-			call.results <- callResult{header: header, payload: payload, errorKind: header.errorKind}
+			call.results <- callResult{payload: payload, errorKind: header.errorKind}
 		case call.observer == nil:
 		case header.flags&flagIsDelivered != 0:
 			call.observer.RecordDelivery()
@@ -282,23 +280,12 @@ func (c *clientConnection) waitForDial(ctx context.Context) error {
 // finishCall sends the request of a registered call and waits for its response.
 func (c *clientConnection) finishCall(ctx context.Context, method *Method, header frameHeader, isBusy bool, request, response Message,
 	results chan callResult) error {
-	trace, _ := ctx.Value(traceKey{}).(*Trace)
-	startTime := time.Now().UnixNano()
-	if trace != nil {
-		trace.ClientQueue = uplink.addBytes(0)
-	}
 	if err := c.queue.send(ctx, header, request, sendOptions{mayWait: true, isBusy: isBusy}); err != nil {
 		c.abandonCall(header.callID)
 		return NewCallError(method, c.key.address, false, err)
 	}
-	sendTime := time.Now().UnixNano()
 	select {
 	case result := <-results:
-		if h := result.header; trace != nil && result.lossCause == nil {
-			trace.ServerWake, trace.ServerHandle, trace.ServerQueue = decodeTraceTime(h.timeoutMillis>>16), decodeTraceTime(h.timeoutMillis), decodeTraceTime(uint32(h.methodID))
-			trace.ClientSend, trace.ClientWake, trace.ClientHandOff = time.Duration(sendTime-startTime), time.Duration(h.readTime-h.kernelTime), time.Duration(time.Now().UnixNano()-h.readTime)
-			trace.Network = time.Duration(h.kernelTime-startTime) - trace.ServerWake - trace.ServerHandle
-		}
 		resultChannels.Put(results)
 		switch {
 		case result.lossCause != nil:

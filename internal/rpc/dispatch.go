@@ -65,7 +65,6 @@ func (c *serverConnection) readRequests() error {
 		}
 		switch header.frameType {
 		case frameRequest:
-			header.kernelTime, header.readTime = c.stream.socket.reads.kernelTime, time.Now().UnixNano()
 			err = c.readRequest(header)
 		case frameOneWay:
 			c.reportProgress()
@@ -194,8 +193,6 @@ func (c *serverConnection) respond(request frameHeader, method *Method, response
 		return
 	}
 	header := frameHeader{frameType: frameResponse, callID: request.callID}
-	header.methodID = uint16(encodeTraceTime(uplink.addBytes(0)))
-	header.timeoutMillis = encodeTraceTime(time.Duration(request.readTime-request.kernelTime))<<16 | encodeTraceTime(time.Duration(time.Now().UnixNano()-request.readTime))
 	var payload marshaler = response
 	if err == nil && response != nil {
 		header.size = response.SizeVT()

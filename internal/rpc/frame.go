@@ -59,8 +59,6 @@ type frameHeader struct {
 	methodID      uint16
 	callID        uint32
 	timeoutMillis uint32
-
-	kernelTime, readTime int64
 }
 
 func (h frameHeader) encode(data []byte) {

@@ -200,11 +200,7 @@ const maxWriteSize = chunkSize + 16<<10
 
 func (q *frameQueue) writeWithoutBlocking() {
 	var remainder []byte
-	limit := maxWriteSize
-	if paceRate > 0 {
-		limit = largePayloadSize - 1024
-	}
-	batch := q.takeBatch(limit, false)
+	batch := q.takeBatch(maxWriteSize, false)
 	if batch != nil {
 		var err error
 		if remainder, err = q.stream.write(batch.data, false); err != nil {

@@ -14,12 +14,6 @@ type transfer struct {
 	data  []byte
 	size  int
 	errno syscall.Errno
-
-	vector        syscall.Iovec
-	message       syscall.Msghdr
-	control       timestampMessage
-	kernelTime    int64
-	hasTimestamps bool
 	// attempt is allocated once. It reports false to wait until the socket is readable.
 	attempt func(descriptor uintptr) bool
 }
@@ -28,11 +22,6 @@ type transfer struct {
 func newTransfer(callNumber uintptr) *transfer {
 	t := &transfer{}
 	t.attempt = func(descriptor uintptr) bool {
-		if t.hasTimestamps {
-			size, errno := t.receiveWithTimestamp(descriptor)
-			t.size, t.errno = int(size), errno
-			return errno != syscall.EAGAIN
-		}
 		// syscall.Syscall wakes the runtime's monitor thread in a process that was idle, which costs more than the
 		// transfer itself (journal/cpu-per-byte.md). No call moves more than maxWriteSize bytes.
 		size, _, errno := syscall.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))

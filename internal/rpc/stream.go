@@ -128,10 +128,6 @@ func openStream(connection net.Conn, wrap func(net.Conn) *tls.Conn, metrics *met
 	var plaintext io.ReadWriter = s.socket
 	if wrap != nil {
 		s.tls = wrap(s.socket)
-		s.socket.reads.hasTimestamps = true
-		_ = raw.Control(func(descriptor uintptr) {
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
-		})
 		plaintext, s.reader = s.tls, s.tls
 	} else {
 		s.reader = bufio.NewReader(s.socket)
@@ -202,13 +198,6 @@ func (s *stream) write(plaintext []byte, mayBlock bool) (remainder []byte, err e
 		wireBytes = output.data
 	}
 	s.socket.metrics.sentBytes.Add(float64(len(wireBytes)))
-	if paceRate > 0 && s.tls != nil && len(wireBytes) > largePayloadSize {
-		if !mayBlock {
-			return append([]byte(nil), wireBytes...), nil
-		}
-		return nil, s.writePaced(wireBytes)
-	}
-	uplink.addBytes(len(wireBytes))
 	size, err := s.socket.writes.run(s.socket.raw.Write, wireBytes)
 	if err != nil || size == len(wireBytes) {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -31,9 +30,6 @@ const (
 // errkind.Unavailable if the peers that could have it do not answer.
 func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	read := c.startRead(blockslice.NewWholeRequest(hash))
-	if startTime := time.Now(); len(read.loads) > 0 {
-		defer func() { c.metrics.trace.recordLatency("get", time.Since(startTime)) }()
-	}
 	c.runAwaitedLoads(ctx, read.loads)
 	block, err := c.waitForRead(ctx, &read)
 	return block.Data, err
@@ -49,18 +45,6 @@ func (c *Client) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error
 // result may have more leaves than were requested.
 func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
 	reads, loads := c.startReads(requests)
-	if len(loads) > 0 {
-		kind, startTime := "whole", time.Now()
-		if !requests[0].IsWhole() && requests[0].CountBytes() <= 64<<10 {
-			kind = "tile"
-		} else if requests[0].BlockSize == 0 {
-			kind = "node"
-		}
-		if loads[0].isClaimed.Load() {
-			kind += "_joined"
-		}
-		defer func() { c.metrics.trace.recordLatency(kind, time.Since(startTime)) }()
-	}
 	c.runAwaitedLoads(ctx, loads)
 	return c.waitForReads(ctx, reads)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
-	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 // A block is requested from the holder that should answer first. That avoids new connections, slow machines, and the queues
@@ -33,8 +32,7 @@ func isTileRequest(request *replicationpb.FetchRequest) bool {
 // callHolder is callFetch that records the latency of holder. Concurrent updates may lose a sample.
 func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
 	startTime := c.Peers.GetUptime()
-	var trace rpc.Trace
-	response, err := c.callFetch(rpc.WithTrace(ctx, &trace), holder, request)
+	response, err := c.callFetch(ctx, holder, request)
 	latency, size := min(c.Peers.GetUptime()-startTime, time.Second), 0
 	for _, result := range response.GetResults() {
 		size += len(result.Data)
@@ -49,7 +47,6 @@ func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *re
 		c.typicalLatency.Store(int64(typical + (latency-typical)/16))
 	}
 	if err == nil && isTileRequest(request) {
-		c.metrics.trace.recordCall(latency, &trace)
 		c.metrics.awaitedSlices.Inc()
 		c.metrics.awaitedSliceSeconds.Add(latency.Seconds())
 		c.swarm.recordTileLatency(latency)

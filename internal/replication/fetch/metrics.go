@@ -6,7 +6,6 @@ import (
 )
 
 type metrics struct {
-	trace                                                              tileTrace
 	memoryReadBytes, diskCacheReadBytes, storeReadBytes, peerReadBytes prometheus.Counter
 
 	servedBytes, declinedHotBlocks                               prometheus.Counter
@@ -25,7 +24,6 @@ func newMetrics(factory promauto.Factory) *metrics {
 		Name: "read_bytes_total", Help: "Bytes of blocks that this peer read, by where it found them.",
 	}, []string{"source"})
 	return &metrics{
-		trace:               newTileTrace(factory),
 		memoryReadBytes:     readBytes.WithLabelValues("memory_cache"),
 		diskCacheReadBytes:  readBytes.WithLabelValues("disk_cache"),
 		storeReadBytes:      readBytes.WithLabelValues("store"),
