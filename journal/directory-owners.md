@@ -73,7 +73,9 @@ Two cores each, and a round trip of 3.3 ms. Two runs gave 361 and 312 frames a s
 | The save's commit | 1 | 6.5 |
 | Linearizable reads, with those of the benchmark's read-backs | 5.4, from 17 on 495 machines | 2.5 |
 
-The owner's peer used 4.75 CPU seconds for 9,552 operations in 714 batches, and other peers about 2.3. That is **0.25 ms for each operation**, without the machine's tunnel. By its profile, the batches take
+A later build on other hosts gave 290 frames a second, at 204/413 ms. Its commits took 12.6 ms, which we did not trace. In its peak a frame took 0.31/0.68 s.
+
+In the second run, the owner's peer used 4.75 CPU seconds for 9,552 operations in 714 batches, and other peers about 2.3. That is **0.25 ms for each operation**, without the machine's tunnel. By its profile, the batches take
 0.07 ms of that and the handlers 0.06. Most of the rest is the reading and writing of messages, 4,800 stores among them.
 
 ## What stands in the way
