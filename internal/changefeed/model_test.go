@@ -45,6 +45,8 @@ type follower struct {
 }
 
 func startFollower(t *testing.T, n *namespace.Namespace, credentials *namespace.Credentials, path string) *follower {
+	_, err := n.Tree.Ring.AdvanceClock(t.Context()) // The feed of a new ring starts with its first entry.
+	require.NoError(t, err)
 	f, current, done := &follower{}, getCurrentIndex(t, n), make(chan error)
 	go func() {
 		request := Request{Credentials: credentials, Path: path, After: Cursor{Index: current}, Follows: true, Newest: current, StepTimeout: time.Minute}
