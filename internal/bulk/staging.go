@@ -93,7 +93,7 @@ func (s *Stager) Run(ctx context.Context, credentials *namespace.Credentials, di
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
 		for goroutine.Sleep(renewalContext, stagingRenewalInterval) {
-			_, _ = s.putRecord(renewalContext, key, value, pointer.AnyRevision) // At worst build fails.
+			_, _ = s.putRecord(s.lifetime, key, value, pointer.AnyRevision) // At worst build fails.
 		}
 	})
 	defer renewer.Wait()
@@ -102,6 +102,7 @@ func (s *Stager) Run(ctx context.Context, credentials *namespace.Credentials, di
 	// A later sweep repeats what fails here, and removes what a transaction with an unknown outcome may still create.
 	if err == nil || s.removeDirectory(s.lifetime, key, value) == nil && errkind.Of(err) != errkind.OutcomeUnknown {
 		stopRenewals()
+		renewer.Wait() // A renewal would create the record again.
 		_ = s.deleteRecord(s.lifetime, key, pointer.AnyRevision)
 	}
 	return err
@@ -165,6 +166,9 @@ func (s *Stager) removeIfAbandoned(ctx context.Context, record pointer.Record, n
 	}
 	if err == nil {
 		err = s.deleteRecord(ctx, record.Key, revision)
+	}
+	if _, isConflict := errors.AsType[*pointer.ConflictError](err); isConflict { // Whoever has rewritten the record deletes it.
+		return nil
 	}
 	return err
 }

@@ -87,7 +87,12 @@ func TestInterruptedLargeCopyLeavesNothing(t *testing.T) {
 	requireNothingLeft()
 
 	// A sweep has taken a paused copy for abandoned.
-	require.ErrorIs(t, runCopy(func(*bulk.Stager) error { return bulk.NewStager(n).RemoveAbandoned(ctx) }), bulk.ErrDirectoryMoved)
+	require.ErrorIs(t, runCopy(func(*bulk.Stager) error {
+		for len(listEntryNames(t, peer, "/")) == 2 { // A sweep yields to a concurrent renewal.
+			require.NoError(t, bulk.NewStager(n).RemoveAbandoned(ctx))
+		}
+		return nil
+	}), bulk.ErrDirectoryMoved)
 	requireNothingLeft()
 
 	// The peer stops, and sweeps after its restart.
