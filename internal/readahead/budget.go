@@ -3,7 +3,7 @@ package readahead
 import "time"
 
 // Every prediction is charged to its task, and refunded when the task uses it. What is charged and not refunded never
-// exceeds the task's allowance and the walk's small reserve, so that is all that it can waste, whenever it stops.
+// exceeds the task's allowance and the walk's small reserves, so that is all that it can waste, whenever it stops.
 const (
 	// The allowance is one byte for each denseDivisor that the task has needed. The kernel rounds scattered reads up to
 	// pages and reads around them, and their slices carry proofs, so those earn less.
@@ -25,7 +25,10 @@ const (
 	// A missed root costs a ring read and a fetch in sequence. So whatever other predictions have wasted, the walk may have
 	// minReserve and a reserveDivisor-th of the earned allowance in unused roots and small files (journal/load-start.md).
 	minReserve, reserveDivisor = 2 << 20, 32
-	// It opens at this value of missCountWithoutRoom, because it takes room from data.
+	// Distant guesses can fill that too. So the entries of the directory that a pass starts from, which are seldom wasted, have
+	// a reserve of their own (journal/long-lived-readers.md).
+	nearReserveBytes = 1 << 20
+	// Both open at this value of missCountWithoutRoom, because they take room from data.
 	minReserveMissCount = 8
 
 	maxAheadBytes = 192 << 20
@@ -43,6 +46,16 @@ const (
 	confidenceStream confidence = 8
 )
 
+// reserve is an allowance for the walk's roots and small ranges, which applies even if getRoom has none.
+type reserve uint8
+
+const (
+	noReserve reserve = iota
+	walkReserve
+	nearReserve
+	reserveCount
+)
+
 // budget is the account of one task.
 type budget struct {
 	maxAheadBytes int64
@@ -58,8 +71,8 @@ type budget struct {
 	unusedBytes, expiredBytes int64
 	// localBytes were predicted too, but cost nothing, because this peer has them.
 	localBytes int64
-	// reservedBytes is the part of unusedBytes that counts toward the walk's reserve.
-	reservedBytes int64
+	// reservedBytes are the parts of unusedBytes that count toward each reserve.
+	reservedBytes [reserveCount]int64
 	// missCountWithoutRoom counts the lookups that have waited while the walk was out of room.
 	missCountWithoutRoom int
 }
@@ -69,7 +82,7 @@ type charge struct {
 	byteCount  int64
 	chargeTime time.Time
 	isExpired  bool
-	isReserved bool
+	reserve    reserve
 }
 
 func (b *budget) getAllowance() int64 {
@@ -105,18 +118,21 @@ func (b *budget) getRoomAfterRefund(level confidence, refundBytes int64) int64 {
 
 func (b *budget) usesReserve() bool { return b.missCountWithoutRoom >= minReserveMissCount }
 
-// getReserveRoom returns the bytes of roots and small files that the walk may predict even if getRoom has none.
-func (b *budget) getReserveRoom() int64 {
+// getReserveRoom returns the bytes that r has left.
+func (b *budget) getReserveRoom(r reserve) int64 {
 	if !b.usesReserve() {
 		return 0
 	}
-	return max(minReserve+b.earnedBytes/reserveDivisor-b.reservedBytes, 0)
+	limits := [reserveCount]int64{walkReserve: minReserve + b.earnedBytes/reserveDivisor, nearReserve: nearReserveBytes}
+	return max(limits[r]-b.reservedBytes[r], 0)
 }
 
-// markReserved makes c count toward the walk's reserve.
-func (b *budget) markReserved(c *charge) {
-	if !c.isReserved {
-		c.isReserved, b.reservedBytes = true, b.reservedBytes+c.byteCount
+// markReserved makes c count toward r, unless it counts toward another reserve.
+func (b *budget) markReserved(c *charge, r reserve) {
+	if c.reserve == noReserve {
+		c.reserve = r
+		b.reservedBytes[noReserve] -= c.byteCount
+		b.reservedBytes[r] += c.byteCount
 	}
 }
 
@@ -128,9 +144,7 @@ func (b *budget) adjustCharge(c *charge, byteCount int64) {
 	if byteCount > 0 {
 		c.chargeTime = time.Now()
 	}
-	if c.isReserved {
-		b.reservedBytes += byteCount
-	}
+	b.reservedBytes[c.reserve] += byteCount
 	if c.byteCount, b.unusedBytes = c.byteCount+byteCount, b.unusedBytes+byteCount; c.isExpired {
 		b.expiredBytes += byteCount
 	}

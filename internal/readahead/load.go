@@ -39,18 +39,26 @@ func (d *directory) setNode(node tree.Node) {
 	}
 }
 
+// selectReserve returns the reserve from which the walk may predict byteCount bytes of predicted.
+func (p *plan) selectReserve(predicted *item, byteCount int64) reserve {
+	if predicted.parent == p.top && p.getReserveRoom(nearReserve) >= byteCount {
+		return nearReserve
+	}
+	return walkReserve
+}
+
 // requestRoot reports whether the root of requested has been loaded, and else adds it to the plan, as far as there is room.
 func (p *plan) requestRoot(requested *item) bool {
-	switch {
+	switch r := p.selectReserve(requested, RootEstimateBytes); {
 	case requested.node.Exists():
 		return true
 	case requested.isRequested:
 	case requested.isFound || p.source.IsPreloaded(p.key.Index, requested.identity):
 		p.addLoad(requested)
-	case p.awaitsRoom || max(p.getRoom(p.level), p.getReserveRoom()) < RootEstimateBytes:
+	case p.awaitsRoom || max(p.getRoom(p.level), p.getReserveRoom(r)) < RootEstimateBytes:
 		p.isOutOfRoom, p.isIncomplete, p.lacksRoots = true, true, true
 	default:
-		p.markReserved(&requested.rootCharge)
+		p.markReserved(&requested.rootCharge, r)
 		p.adjustCharge(&requested.rootCharge, RootEstimateBytes)
 		p.addLoad(requested)
 	}
@@ -80,14 +88,14 @@ func (p *plan) requestListing(d *directory) bool {
 	case isCurrent || d.isListing:
 	case content.Size == 0:
 		d.listing = listing{isListed: true, isWhole: true}
-	case content.Size > maxInlineListingSize && max(p.getRoom(p.level), p.getReserveRoom()) < min(content.Size, pageSize)*entryBytes:
+	case content.Size > maxInlineListingSize && max(p.getRoom(p.level), p.getReserveRoom(walkReserve)) < min(content.Size, pageSize)*entryBytes:
 		p.isOutOfRoom, p.isIncomplete = true, true
 	default:
 		// Random lookups in a large directory would each list a page. A task that goes on in order uses the previous one.
 		isInOrder := len(d.entries) > 0 && d.lastName >= d.after && d.lastName <= d.entries[len(d.entries)-1].Name
 		if content.Size > pageSize && !isInOrder {
 			var wasted charge
-			p.markReserved(&wasted)
+			p.markReserved(&wasted, walkReserve)
 			p.adjustCharge(&wasted, pageSize*entryBytes)
 			p.expireCharge(&wasted)
 		}

@@ -390,9 +390,10 @@ func (p *plan) proposeStart(f *file, length int64, level confidence) bool {
 	}
 	end := min(ExtendToBlock(Range{0, length}).Length, f.getSize())
 	room := p.getRoom(level)
-	if p.top != nil && f.getSize() <= minContiguousBytes { // The walk has found a small file.
-		p.markReserved(&f.dataCharge)
-		room = max(room, p.getReserveRoom())
+	if p.top != nil && end <= minContiguousBytes { // The walk has found a small file or a header.
+		r := p.selectReserve(&f.item, end)
+		p.markReserved(&f.dataCharge, r)
+		room = max(room, p.getReserveRoom(r))
 	}
 	if end-f.proposedLength > room {
 		end, p.isOutOfRoom, p.isIncomplete = roundDownToBlock(f.proposedLength+room), true, true
