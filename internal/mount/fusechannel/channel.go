@@ -44,6 +44,8 @@ type Channel struct {
 	availableCount atomic.Int32
 	// largeReadCount is the number of running handlers of READs of at least maxInlineReadBytes.
 	largeReadCount atomic.Int32
+	// isLargeReadBlocked is set from when a handler blocks beside those, until the last of them ends.
+	isLargeReadBlocked atomic.Bool
 	follower       follower
 	spinner        spinner
 	watchdog       watchdog

@@ -80,6 +80,17 @@ var idleReaders = sync.Pool{New: func() any { return new(reader) }}
 // EnsureReader makes sure that the next request need not wait for a running handler. A handler calls it before it
 // blocks. One that does not delays other requests by up to twice watchdogInterval.
 func (c *Channel) EnsureReader() {
+	c.isLargeReadBlocked.Store(c.largeReadCount.Load() > 0)
+	c.startReaderIfNone()
+}
+
+func (c *Channel) endLargeRead() {
+	if c.largeReadCount.Add(-1) == 0 {
+		c.isLargeReadBlocked.Store(false)
+	}
+}
+
+func (c *Channel) startReaderIfNone() {
 	if c.availableCount.Load() != 0 { // It stays positive after the connection has ended.
 		return
 	}
@@ -139,11 +150,11 @@ func (r *reader) serveRequest() bool {
 	}
 
 	if r.isBacklogged(header.Pid) || r.delaysOtherCallers(header) {
-		r.EnsureReader()
+		r.startReaderIfNone()
 	}
 	if header.Opcode == opcodeRead && getTransferSize(header) >= maxInlineReadBytes {
 		r.largeReadCount.Add(1)
-		defer r.largeReadCount.Add(-1)
+		defer r.endLargeRead()
 	}
 	r.followCaller(header)
 	switch header.Opcode {
@@ -209,7 +220,7 @@ func (r *reader) receiveRequest(buffer []byte) int {
 			switch {
 			case r.pin.isPinned: // The caller needs this core.
 				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, time.Now())
-			case r.largeReadCount.Load() > 0: // Its caller waits for the network, so spinning does not pay.
+			case r.isLargeReadBlocked.Load(): // Its caller waits for the network, so spinning does not pay.
 			case r.availableCount.Load() == 1:
 				length, err = r.spinner.read(r.device, buffer)
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.
