@@ -87,7 +87,7 @@ type file struct {
 	// class is nil before the file is loaded.
 	class            *class
 	isUsed, isListed bool
-	// wasMissed is set if its last lookup waited.
+	// wasMissed is set if a lookup has waited since the task wrote or opened it. A stat often precedes the lookup of an open.
 	wasMissed bool
 	// isWritten is set if the task has written the file and not opened it for reading since, or if it has just been overwritten.
 	isWritten bool
@@ -304,7 +304,8 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		if previous := thread.foundFile; previous != f && previous != nil {
 			t.useFile(previous)
 		}
-		if thread.foundFile, f.wasMissed = f, !isCached; f.isWritten {
+		if thread.foundFile = f; f.isWritten {
+			f.wasMissed = f.wasMissed || !isCached
 			return
 		}
 		if !isCached && !f.isRequested && t.resumeBytes > 0 {
@@ -340,6 +341,7 @@ func (t *task) recordOpen(node tree.Node) {
 		t.markFound(&f.item)
 		t.moveWalk(&f.item, f.wasMissed)
 	}
+	f.wasMissed = false
 	t.useFile(f)
 }
 
@@ -349,7 +351,7 @@ func (t *task) recordWrite(identity id.Identity) {
 	}
 	// Its save ends its lease, so a walk may load it again.
 	f := t.findFile(identity, nil, "")
-	if f.isWritten = true; !f.isLoading && f.readBytes == 0 {
+	if f.isWritten, f.wasMissed = true, false; !f.isLoading && f.readBytes == 0 {
 		f.isFound, f.isRequested = false, false
 	}
 }
