@@ -20,6 +20,9 @@ import (
 // maxTaskCount bounds the tasks that are followed at once. Further ones get no predictions.
 const maxTaskCount = 1024
 
+// A READ does not wait while ranges are proposed that are at least minDistantBytes ahead of it (journal/lone-reader.md).
+const minDistantBytes = 2 << 20
+
 // Source is the tree that a Predictor loads.
 type Source interface {
 	// Preload and IsPreloaded are those of tree.Tree.
@@ -102,7 +105,11 @@ func (p *Predictor) RecordRead(caller Caller, file tree.Node, requested Range, l
 	}
 	var proposals []proposal
 	t := p.updateTask(caller.TaskKey, func(t *task) { proposals = t.recordRead(caller.ThreadID, t.openFile(file, locate), requested) })
-	t.sendProposals(proposals)
+	if len(proposals) > 0 && proposals[0].bytesAhead >= minDistantBytes {
+		go t.sendProposals(proposals)
+	} else {
+		t.sendProposals(proposals)
+	}
 }
 
 // RecordOpen records that a program has opened a current file only for reading. It may have written that earlier.
