@@ -59,7 +59,7 @@ type Caller struct {
 	ThreadID uint32
 }
 
-// Locator returns the entry of the request's inode, and then that of each directory above it.
+// Locator returns the entry of the request's inode, and then that of each directory above it. It may be called after the request.
 type Locator func() []Position
 
 // Predictor is safe for concurrent use. None of its methods waits for another peer.
@@ -87,10 +87,13 @@ func New(lifetime context.Context, source Source, cacheBytes int64, registerer p
 // RecordLookup records that a program has found entry in directory. The entry of an unused name has no identity. isCached
 // reports that the lookup needs no request. locate is that of the directory.
 func (p *Predictor) RecordLookup(caller Caller, directory tree.Node, entry version.Entry, isCached bool, locate Locator) {
-	if !isCached {
+	update := func(t *task) { t.recordLookup(caller.ThreadID, t.enterDirectory(directory, locate), entry, isCached) }
+	if isCached {
+		p.postUpdate(caller.TaskKey, update)
+	} else {
 		p.metrics.missedLookups.Inc()
+		p.updateTask(caller.TaskKey, update)
 	}
-	p.updateTask(caller.TaskKey, func(t *task) { t.recordLookup(caller.ThreadID, t.enterDirectory(directory, locate), entry, isCached) })
 }
 
 // RecordListing records that a program starts to list directory.
@@ -114,7 +117,7 @@ func (p *Predictor) RecordRead(caller Caller, file tree.Node, requested Range, l
 
 // RecordOpen records that a program has opened a current file only for reading. It may have written that earlier.
 func (p *Predictor) RecordOpen(caller Caller, file tree.Node) {
-	p.updateTask(caller.TaskKey, func(t *task) { t.recordOpen(file) })
+	p.postUpdate(caller.TaskKey, func(t *task) { t.recordOpen(file) })
 }
 
 // RecordWrite records that a program has opened file, in directory, for writing. Its lookup then predicts nothing.
@@ -128,9 +131,7 @@ func (p *Predictor) updateTask(key TaskKey, update func(*task)) *task {
 	t := p.findTask(key)
 	if t != nil {
 		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.idleTickCount = 0
-		update(t)
+		t.updateAndUnlock(update)
 	}
 	return t
 }

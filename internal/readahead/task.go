@@ -36,6 +36,7 @@ type task struct {
 	key TaskKey
 	// planSignal requests a pass of the planner.
 	planSignal goroutine.Signal
+	pending    pendingUpdates
 
 	mu sync.Mutex
 	budget
@@ -446,6 +447,7 @@ func (t *task) runUntilIdle() {
 func (t *task) agePredictions() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.applyPendingUpdates()
 	t.backOffRevoked()
 	now, aheadBytes := time.Now(), t.getAheadBytes()
 	expire := func(c *charge) {

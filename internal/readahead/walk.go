@@ -153,6 +153,7 @@ type plan struct {
 func (t *task) runPlanner() time.Duration {
 	startTime := time.Now()
 	t.mu.Lock()
+	t.applyPendingUpdates()
 	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass(), maxVisitCount: maxVisitCount}
 	t.hasNewMiss, t.planCount = false, t.planCount+1
 	t.updateBacking()
@@ -187,6 +188,7 @@ func (t *task) runPlanner() time.Duration {
 // planNearMiss makes a short pass over the files of the directory in which the task has waited last.
 func (t *task) planNearMiss() {
 	t.mu.Lock()
+	t.applyPendingUpdates()
 	p := &plan{task: t, isScattered: t.hasScatteredClass(), maxVisitCount: maxNearVisitCount, level: confidenceHigh}
 	if d := t.missPosition; d != nil && t.mayWalk() {
 		p.top = d
