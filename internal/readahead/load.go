@@ -39,9 +39,9 @@ func (d *directory) setNode(node tree.Node) {
 	}
 }
 
-// selectReserve returns the reserve from which the walk may predict byteCount bytes of predicted.
-func (p *plan) selectReserve(predicted *item, byteCount int64) reserve {
-	if predicted.parent == p.top && p.getReserveRoom(nearReserve) >= byteCount {
+// selectReserve returns the reserve from which the walk may predict byteCount bytes of the entries of d.
+func (p *plan) selectReserve(d *directory, byteCount int64) reserve {
+	if d == p.top && p.getReserveRoom(nearReserve) >= byteCount {
 		return nearReserve
 	}
 	return walkReserve
@@ -49,7 +49,7 @@ func (p *plan) selectReserve(predicted *item, byteCount int64) reserve {
 
 // requestRoot reports whether the root of requested has been loaded, and else adds it to the plan, as far as there is room.
 func (p *plan) requestRoot(requested *item) bool {
-	switch r := p.selectReserve(requested, RootEstimateBytes); {
+	switch r := p.selectReserve(requested.parent, RootEstimateBytes); {
 	case requested.node.Exists():
 		return true
 	case requested.isRequested:
@@ -84,18 +84,20 @@ func (p *plan) addLoad(requested *item) {
 func (p *plan) requestListing(d *directory) bool {
 	content := d.node.Root.Content
 	isCurrent := d.isListed && (d.isWhole || d.lastName >= d.after && (d.isLast || d.lastName < d.entries[len(d.entries)/2].Name))
+	pageBytes := min(d.node.Root.Content.Size, pageSize) * entryBytes
+	r := p.selectReserve(d, pageBytes)
 	switch {
 	case isCurrent || d.isListing:
 	case content.Size == 0:
 		d.listing = listing{isListed: true, isWhole: true}
-	case content.Size > maxInlineListingSize && max(p.getRoom(p.level), p.getReserveRoom(walkReserve)) < min(content.Size, pageSize)*entryBytes:
+	case content.Size > maxInlineListingSize && max(p.getRoom(p.level), p.getReserveRoom(r)) < pageBytes:
 		p.isOutOfRoom, p.isIncomplete = true, true
 	default:
 		// Random lookups in a large directory would each list a page. A task that goes on in order uses the previous one.
 		isInOrder := len(d.entries) > 0 && d.lastName >= d.after && d.lastName <= d.entries[len(d.entries)-1].Name
 		if content.Size > pageSize && !isInOrder {
 			var wasted charge
-			p.markReserved(&wasted, walkReserve)
+			p.markReserved(&wasted, r)
 			p.adjustCharge(&wasted, pageSize*entryBytes)
 			p.expireCharge(&wasted)
 		}

@@ -393,7 +393,7 @@ func (p *plan) proposeStart(f *file, length int64, level confidence) bool {
 	end := min(ExtendToBlock(Range{0, length}).Length, f.getSize())
 	room := p.getRoom(level)
 	if p.top != nil && end <= minContiguousBytes { // The walk has found a small file or a header.
-		r := p.selectReserve(&f.item, end)
+		r := p.selectReserve(f.parent, end)
 		p.markReserved(&f.dataCharge, r)
 		room = max(room, p.getReserveRoom(r))
 	}
