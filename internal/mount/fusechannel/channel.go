@@ -46,9 +46,9 @@ type Channel struct {
 	largeReadCount atomic.Int32
 	// isLargeReadBlocked is set from when a handler blocks beside those, until the last of them ends.
 	isLargeReadBlocked atomic.Bool
-	follower       follower
-	spinner        spinner
-	watchdog       watchdog
+	follower           follower
+	spinner            spinner
+	watchdog           watchdog
 }
 
 // New returns a Channel for fileSystem, whose Init and OnUnmount it never calls. Of the options that concern
