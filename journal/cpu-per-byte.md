@@ -77,7 +77,7 @@ With whole files in profiles 0.6 GB remained.
 | Limited crowd | 7.0, 6.7, 6.5 | 7.6, 6.4, 7.3 | 6.8, 6.9, 6.9 |
 | CPU µs of a `stat`, 1 ms apart | 97, 87, 97 | | 163, 163, 173; with only the wait raw 93, 90, 100 |
 
-The sockets' stay: they gain in two runs of three, in both workloads. On the FUSE device only the raw `ppoll` gains, so its reads and writes now go through Go's scheduler.
+The sockets' stay: they gain in two runs of three, in both workloads. On the FUSE device only the raw `ppoll` gains, so its reads and writes went through Go's scheduler, until [two cores showed a gain](cpu-per-request.md).
 
 ## Together
 

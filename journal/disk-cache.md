@@ -8,7 +8,7 @@ A feature film's shot is 35 GB, and each frame reads it again. At 62e90e5 the di
 The writer waited 250 ms for each batch, and its queue held 64 MiB: at most 256 MiB/s. Of a read at 1.8 GB/s it dropped 83%, which other peers
 then could not get from this one either.
 
-The writer now starts at 4 MiB and uses `O_DIRECT` ([cpu-per-byte.md](cpu-per-byte.md)), or the page cache once the queue passes 16 MiB. The queue may hold
+The writer now starts at 4 MiB and uses `O_DIRECT` ([cpu-per-byte.md](cpu-per-byte.md)), or the page cache once the queue passes 16 MiB ([since raised](lone-reader.md)). The queue may hold
 half of the memory tier's size, because it shares its blocks with that tier. A read of 768 MiB at 437 MiB/s skipped nothing, and after a restart
 fetched nothing. The machine could not read faster, so the new limit, and the gain of the larger queue by itself, are unknown.
 

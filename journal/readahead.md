@@ -106,7 +106,7 @@ other change of this release too, so the share of readahead is unknown. The last
 | MB from peers | 152, 153, 147, 161, 151 | 173, 153, 158, 161, 157 |
 | CPU-seconds of the peers with mounts | 29, 29, 32, 35, 35 | 30, 33, 35, 39, 39 |
 
-Three causes are likely, and none was isolated. The planner took 5% of a peer's CPU time in one profile. The first block of a tiled file is no longer fetched whole. And a saved file now costs a warm load
+[A later trace](long-lived-readers.md) found the main causes. These three were our guesses. The planner took 5% of a peer's CPU time in one profile. The first block of a tiled file is no longer fetched whole. And a saved file now costs a warm load
 one wait, because its lease is not taken again at each lookup of the shot.
 
 ## Wrong guesses and options not taken

@@ -229,7 +229,8 @@ A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in
 | Ring commits; linearizable reads, thousands a second | 240, 239, 233; 1,241, 1,327, 1,119 | 303, 240, 281; 1,275, 1,081, 1,236 |
 | Write pause after the leader is killed, the longer of two | 64, 53, 62 | 66, 72, 55 |
 
-The just-published small shot is a regression that [we have not traced](readahead.md). The large read has probably lost a fifth; the second series is too noisy to show whether 7df3c54 won that back.
+Both are regressions. In three later quiet runs the large read took 1,708-1,854 ms against 1,364-1,453, which is a quarter longer. [lone-reader.md](lone-reader.md) traces it, and
+[long-lived-readers.md](long-lived-readers.md) the small shot.
 
 ## 088713a on 495 machines
 

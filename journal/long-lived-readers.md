@@ -1,0 +1,47 @@
+# The small shot, and processes that outlive their loads
+
+On a quiet machine the just-published loads of `bench shot-load` took 374-465 ms, against 285-306 at 62e90e5, and its warm loads 207-251 against 184-200. [The suspects](readahead.md#the-small-shot) were guesses.
+This benchmark runs all loads of a mount in one process, which also writes the shots. An application that stays open all day is similar.
+
+## The trace
+
+Both versions logged every FUSE request and call. These are means over 24 just-published loads, on 16 peers with 8 mounts and a machine with a load average of 65. They include any load that overlapped on the same mount.
+
+| For each load | 62e90e5 | Before these changes |
+|---|---|---|
+| Lookups over 0.15 ms; their sum | 27; 29 ms | 118; 149 ms |
+| READs over 0.15 ms; their sum | 20; 26 ms | 40; 57 ms |
+| Reads of the ring; fetches | 42; 74 | 122; 163 |
+| The other lookups, each | 13 µs | 17 µs |
+
+Most loads waited at 20-90 lookups, and four at 190-450: **at every file**. A build that logged the budget, and the state of each missed name, found these causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Earlier loads had filled the allowance of 24 MiB for good | 7 MB of roots and 12 MB of data were unused. They came from walks of the library and the sequence, which many loads together seem to use throughout, and from profiles with several loads | [A reserve for the walk](load-start.md) |
+| Those walks filled that reserve too | It held 6-17 MB on seven mounts of eight, and its limit is 2 MiB | The directory that a pass starts from has a reserve of 1 MiB of its own, which also covers headers |
+| A file that the process had written was marked as missed only by its last lookup. That is the open's, which the `stat` has just filled | 1,130 of about 2,600 missed lookups were of such files, including those of saves | The mark lasts until the open |
+| Lookups waited for the planner's lock | A warm load had 74 slow lookups for 24 misses, and 12 passes. That machine was overloaded, and the logging lengthened the passes | A cached lookup or an open that finds the lock held queues its record |
+
+## Each change
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| The directory's reserve | The benchmark, one run each: most slow lookups in a just-published load | 267 | 103 |
+| | Missed lookups on all mounts | 4,178 | 3,783 and 4,019 |
+| | A fake tree, after the budget is full: missed lookups for 200 files | 202 | Under 30 |
+| The lasting mark | A fake tree: missed lookups of 200 written files | 200 | Under 30 |
+| The queue | Not measured by itself | | |
+
+## What remains
+
+- **A shot's first directories.** Each costs three waits in sequence: itself, its version directory, and its first file. 62e90e5 loaded the subtree at the lookup of the shot, which also
+  [leased other writers' files](readahead.md). The walk now leaves a directory only after a quarter as many uses outside it.
+- **Tiles.** 62e90e5 fetched the first block of every file of up to 1 MiB, and so up to four times what a task read.
+- **A writer's own directories** are skipped until it has read four files of each.
+- **Concurrent loads of one process** share one position and one budget.
+
+## Options not taken
+
+- Credit for each used root, or charges that lapse. A task that reads every second file would then waste as much as it reads.
+- A task for each thread. Threads of a pool take turns at one load.
