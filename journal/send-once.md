@@ -19,7 +19,9 @@ Only the last was built. The source sends both other copies. A chain of three wo
 |---|---|
 | The first large block of a save goes directly | A save of one block would only lose the round trips. A production shot then costs about 1.15 times its size |
 | The indirect stores begin when the source reports the delivery | Starting them with the source's request saves a round trip, but their wait would depend on the writer's backlog |
-| A late indirect copy becomes a direct one, and not a substitute | The fault may be the source's, and a substitute costs over 100 calls |
+| An indirect copy that waits too long for its source becomes a direct one, and not a substitute | The fault is the source's, and a substitute costs over 100 calls |
+| A target that has not answered after 15 ms reports progress. One that stays silent is hedged like a direct copy | At first every indirect copy waited 0.5 s. An existing test then failed in 7 of 30 runs, whenever the writer was a holder and the one indirect target was paused. A short timeout followed by a direct copy still took 151 ms of its 150 |
+| The source keeps a block in memory for 50 ms after its sync | Otherwise a fast disk makes it read and hash the block for each target. Not measured by itself |
 | Each attempt has one request whose result counts | The result of an indirect store that was given up is ignored, so no holder is counted twice |
 
 ## Results
@@ -31,6 +33,15 @@ On the fake clock, with uplinks of 60 MiB/s, no delay and free syncs. One run ea
 | 2 MiB among 16 peers: copies sent; time | 2.63; 88 ms | 1.25; 49 ms |
 | 50 MiB | 2.89; 2.41 s | 1.01; 0.89 s |
 | All of 8 peers save 15 MiB at once, on full links: copies sent | | 1.03 |
-| 15 MiB, while one of 6 peers is cut off, nine runs | 2.4-2.9; 1.1-1.7 s | 1.4-2.0; 1.3-2.1 s |
+| 15 MiB, while one of 6 peers is cut off, nine runs | 2.4-2.9; 1.1-1.7 s | 1.5-1.8; 1.4-1.9 s |
 
-**A holder that falls silent costs about 0.4 s more**, because its copies time out twice: as indirect ones, and as direct ones.
+**A holder that falls silent costs a long save about 0.3 s more.** The blocks whose source it is wait for it before they go to their other holders.
+
+With real processes, 12 peers on one machine at a load average of 250, and stores in memory, a file of 256 MiB gave these. The builds alternated, and differ in other changes too. The source did not yet keep its blocks in memory.
+
+| | Direct | Indirect |
+|---|---|---|
+| Copies sent | 2.76, 2.76, 2.79 | 1.01, 1.00, 1.00 |
+| Seconds | 1.54, 1.78, 2.39 | 1.67, 2.22, 1.69 |
+| CPU seconds of the writer | 2.3, 3.4, 2.8 | 2.0, 2.3, 2.1 |
+| Of all peers | 6.1, 8.6, 7.8 | 8.3, 9.0, 8.4 |

@@ -41,6 +41,13 @@ func requireThreeIntactCopies(t *testing.T, c *cluster, hashes []id.Hash) {
 	}
 }
 
+// countCopiesForDeclines returns the most that buckets which have just moved add to the copies of blockCount blocks. A former
+// member declines a whole request, whose blocks are then sent directly.
+func countCopiesForDeclines(t *testing.T, c *cluster, blockCount int) float64 {
+	const blocksPerRequest, copyCount = replicationpb.MaxBatchBytes / largeBlockSize, 3
+	return sumMetric(t, "declined_writes_total", c.Peers...) * blocksPerRequest * copyCount / float64(blockCount)
+}
+
 func TestWriterSendsALargeFileOnce(t *testing.T) {
 	for _, allowsIndirectCopies := range []bool{true, false} {
 		for _, save := range []struct {
@@ -56,10 +63,11 @@ func TestWriterSendsALargeFileOnce(t *testing.T) {
 					startTime := time.Now()
 					hashes := uploadBlocks(t, writer, save.blockCount, largeBlockSize)
 					copyCount := countSentCopies(writer, save.blockCount*largeBlockSize)
-					t.Logf("%.2f copies sent in %s", copyCount, time.Since(startTime))
+					t.Logf("%.2f copies sent in %s; %.0f resent, %.0f hedged, %.0f declined", copyCount, time.Since(startTime),
+						sumMetric(t, "resent_copies_total", writer), sumMetric(t, "hedged_copies_total", writer), sumMetric(t, "declined_writes_total", c.Peers...))
 					requireThreeIntactCopies(t, c, hashes)
 					if allowsIndirectCopies {
-						require.Less(t, copyCount, save.maxCopyCount)
+						require.Less(t, copyCount, save.maxCopyCount+countCopiesForDeclines(t, c, save.blockCount))
 					} else {
 						require.GreaterOrEqual(t, copyCount, 2.0)
 						require.Zero(t, sumMetric(t, "forwarded_bytes_total", c.Peers...))
@@ -85,7 +93,7 @@ func TestWriterSendsALargeFileOnceWhileAllPeersSave(t *testing.T) {
 			copyCount += countSentCopies(writer, blockCount*largeBlockSize) / float64(len(c.Peers))
 		}
 		t.Logf("%.2f copies sent", copyCount)
-		require.Less(t, copyCount, 1.2)
+		require.Less(t, copyCount, 1.2+countCopiesForDeclines(t, c, blockCount*len(c.Peers)))
 	})
 }
 
@@ -153,8 +161,10 @@ func TestWriterSendsWhatHoldersDoNotPassOn(t *testing.T) {
 				startTime := time.Now()
 				requireThreeIntactCopies(t, c, uploadBlocks(t, writer, 30, largeBlockSize))
 				require.Less(t, time.Since(startTime), time.Second, "on the fake clock")
-				require.Positive(t, sumMetric(t, "resent_copies_total", writer))
-				require.Zero(t, sumMetric(t, "hedged_copies_total", writer), "every holder takes direct copies")
+				require.Positive(t, sumMetric(t, "resent_copies_total", writer)+sumMetric(t, "hedged_copies_total", writer))
+				if name != "targets hang" {
+					require.Zero(t, sumMetric(t, "hedged_copies_total", writer), "no target is at fault")
+				}
 			})
 		})
 	}

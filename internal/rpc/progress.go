@@ -51,6 +51,13 @@ func WithProgressReporter(ctx context.Context, report func()) context.Context {
 	return context.WithValue(ctx, reporterKey{}, report)
 }
 
+// ReportProgress reports progress once to the caller of the handler that has ctx, if that has an observer.
+func ReportProgress(ctx context.Context) {
+	if report, isObserved := ctx.Value(reporterKey{}).(func()); isObserved {
+		report()
+	}
+}
+
 // ReportWhileQueued reports progress to the caller of the handler that has ctx, at intervals until stop is called.
 // It omits a report unless isAdvancing returns true, which means that requests ahead of this one are being served.
 func ReportWhileQueued(ctx context.Context, isAdvancing func() bool) (stop func()) {

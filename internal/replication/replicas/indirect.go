@@ -22,6 +22,10 @@ const (
 	maxIndirectStoreCount                   = 64
 	// arrivalTimeout is how long a source waits for a block that it has neither received nor stored.
 	arrivalTimeout = time.Second
+	// offerDuration is how long a source keeps a block in memory after its own sync, which saves each target a read and a hash.
+	offerDuration = 50 * time.Millisecond
+	// A target that has not answered after firstReportDelay reports progress, so that the writer can tell it from a paused one.
+	firstReportDelay = 15 * time.Millisecond
 	// sourceTimeout is how long a source may make no progress. The target reports progress to the writer only within sourceProgressAge.
 	sourceTimeout, sourceProgressAge = 5 * time.Second, 300 * time.Millisecond
 )
@@ -132,6 +136,7 @@ func (s *Service) handleIndirectStore(ctx context.Context, caller *rpc.Caller, r
 	if err != nil {
 		return nil, err
 	}
+	defer time.AfterFunc(firstReportDelay, func() { rpc.ReportProgress(ctx) }).Stop()
 	if s.indirectStoreSlots.Acquire(ctx, 1) != nil {
 		return nil, errkind.NewContextError(ctx, "wait for earlier indirect stores")
 	}

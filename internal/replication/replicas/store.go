@@ -181,7 +181,7 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 		return nil, err
 	}
 	if request.IsSource {
-		defer s.incoming.offerBlocks(blocks)()
+		defer time.AfterFunc(offerDuration, s.incoming.offerBlocks(blocks))
 	}
 	response := &replicationpb.StoreResponse{IsAlwaysOn: s.Peers.Self.IsAlwaysOn.Load()}
 	if request.RequiresMember && !s.isMemberForAll(blocks) {

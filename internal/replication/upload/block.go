@@ -221,7 +221,9 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, isSubstitute bool, err 
 		}
 		// A copy is late only relative to a synced one, so a stall that affects all peers causes no substitution.
 		b.hedgeDelay = max(b.getMinimumHedgeDelay(), 2*latency, 2*estimator.GetUpperBound())
-		b.hedgeTimer.Reset(b.hedgeDelay)
+		if b.hedgeTimer.Reset(b.hedgeDelay); b.indirection.hasResent { // The source may have been late for long enough already.
+			b.hedgeTimer.Reset(b.hedgeDelay / 4)
+		}
 	}
 	b.advanceLocked()
 }

@@ -70,7 +70,7 @@ func (b *outgoingBlock) hedgeLateCopies() {
 	nextDelay := max(age, b.hedgeDelay)
 	for index := range b.attempts {
 		attempt := &b.attempts[index]
-		if attempt.status != copyInFlight || attempt.isIndirect {
+		if attempt.status != copyInFlight || attempt.isIndirect && !b.isSilentLocked(attempt) {
 			continue
 		}
 		delay := b.hedgeDelay

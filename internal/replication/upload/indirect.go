@@ -13,12 +13,12 @@ import (
 
 // This file lets a writer send a large block once, to one of its targets: the source. When that has it, the other targets get
 // indirect stores, and take the data from the source. Each still answers the writer itself. An indirect copy that fails or is
-// late becomes a direct one, and only that can be replaced by a substitute (journal/send-once.md).
+// waits too long for its source becomes a direct one (journal/send-once.md).
 
 const (
 	// The blocks within the first directUploadBytes of an upload go to each holder directly, which saves two round trips.
 	directUploadBytes = 192 << 10
-	// indirectStallTimeout is how long the indirect copies of a block may all make no progress. Their targets report it every 300 ms.
+	// indirectStallTimeout is how long the indirect copies of a block may all wait for their source. Their targets report its progress every 300 ms.
 	indirectStallTimeout = 500 * time.Millisecond
 )
 
@@ -28,6 +28,8 @@ type indirection struct {
 	timer  *time.Timer
 	// isRequested is set once the source has the block, and hasSyncedCopy once an indirect copy is synced.
 	isRequested, hasSyncedCopy bool
+	// hasResent is set once an indirect copy has become a direct one.
+	hasResent bool
 }
 
 // dispatchLocked queues the attempts from firstIndex on, except for those that it makes indirect.
@@ -63,28 +65,33 @@ func (b *outgoingBlock) chooseIndirectCopiesLocked() {
 		attempt := &b.attempts[index]
 		attempt.isIndirect = attempt.target != source && attempt.target != table.Self
 	}
-	b.indirection = indirection{source: source, timer: time.AfterFunc(b.getIndirectTimeoutLocked(), b.replaceLateIndirectCopies)}
+	b.indirection = indirection{source: source, timer: time.AfterFunc(b.getIndirectTimeoutLocked(nil), b.replaceLateIndirectCopies)}
 }
 
-// getIndirectTimeoutLocked returns how long the source, or later each indirect copy, may make no progress.
-func (b *outgoingBlock) getIndirectTimeoutLocked() time.Duration {
+// isSilentLocked reports whether the target of an indirect attempt has not reacted to its request. That is not the source's
+// fault, so it is hedged like a direct copy.
+func (b *outgoingBlock) isSilentLocked(attempt *copyAttempt) bool {
+	return b.indirection.isRequested && attempt.target.GetProgressTime(replicationpb.StoreIndirectlyMethod, attempt.startTime) == attempt.startTime
+}
+
+// getIndirectTimeoutLocked returns how long the source, or later attempt, may make no progress. attempt is nil for the least such time.
+func (b *outgoingBlock) getIndirectTimeoutLocked(attempt *copyAttempt) time.Duration {
 	uploader := b.upload.uploader
 	timeout := max(b.getMinimumHedgeDelay(), uploader.tailLatencies[largeLane].getDelay(uploader.Peers.GetUptime()))
 	switch {
-	case b.indirection.hasSyncedCopy:
+	case attempt == nil || !b.indirection.isRequested:
+		return timeout
+	case b.indirection.hasSyncedCopy && !b.isSilentLocked(attempt):
 		return max(timeout, b.hedgeDelay)
-	case b.indirection.isRequested:
-		return max(timeout, indirectStallTimeout)
 	}
-	return timeout
+	return max(timeout, indirectStallTimeout)
 }
 
 // replaceLateIndirectCopies sends the block directly to each target whose indirect copy has stalled.
 func (b *outgoingBlock) replaceLateIndirectCopies() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now, timeout := b.upload.uploader.Peers.GetUptime(), b.getIndirectTimeoutLocked()
-	nextDelay := timeout
+	now, nextDelay := b.upload.uploader.Peers.GetUptime(), b.getIndirectTimeoutLocked(nil)
 	for index := range b.attempts {
 		attempt := &b.attempts[index]
 		if !attempt.isIndirect || b.isFinished {
@@ -96,6 +103,7 @@ func (b *outgoingBlock) replaceLateIndirectCopies() {
 		} else if sourceIndex := b.findAttemptLocked(b.indirection.source); sourceIndex >= 0 {
 			progressTime = b.attempts[sourceIndex].getProgressTime(now)
 		}
+		timeout := b.getIndirectTimeoutLocked(attempt)
 		if stalledFor := now - progressTime; stalledFor < timeout {
 			nextDelay = min(nextDelay, timeout-stalledFor)
 		} else {
@@ -119,6 +127,7 @@ func (b *outgoingBlock) sendDirectlyLocked(attempt *copyAttempt) {
 		b.indirection.source.SourceBackoff.RecordFailure(now)
 	}
 	attempt.isIndirect, attempt.isAwaitingWindow, attempt.startTime = false, true, now
+	b.indirection.hasResent = true
 	uploader.resentCopies.Inc()
 	uploader.enqueueBlock(attempt.target, b)
 	b.hedgeTimer.Reset(b.hedgeDelay)
