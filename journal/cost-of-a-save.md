@@ -78,6 +78,11 @@ The measurements multiply the rates that the leader's pacer and the relays see, 
 machines lost 66% of its CPU time to its host, against 29% for the slowest in the other. That machine is both p99s. The others avoided it as a holder: it made 402 syncs, and the median peer 3,391. So the counts are shown, and a gain for loads is not.
 A relayed call takes about 10 ms more than a call to an idle leader, where the calculation had 5.
 
+**A fault in those runs.** They made about three stores for each group, not two. The writer compared its free space with the store's capacity, and on these disks the disk's own space was the limit. So it never took a set of its own.
+Compared with the usable space instead, the 40 peers made 1.04 stores and 1.47 syncs for each save, at 35/73 ms and 3.8 ms of CPU time (one run, at twice the load average).
+
+A later peak on 64 machines had the other changes of that day, and no multiplied rates, so few groups: cold loads took 4.5/10.0 s, and saves 25/159 ms. A peer substituted 4.5 times and declined 1.7.
+
 **Costs.** A shot that one peer overwrites in place, quickly, has its small files' roots on about ten peers instead of all, and its first readers meet there until the swarm has spread them. That was not measured.
 A steered save that is in flight when its partner stalls still waits for the hedge. The writer's own machine is one of the three copies, as it was by chance before.
 

@@ -165,7 +165,7 @@ func (uploader *Uploader) chooseSetLocked(now time.Duration) {
 	s.latencies, s.set, s.isAccepted, s.chooseTime, s.cost = latencies, nil, nil, now, 0
 	usage := uploader.GetStoreUsage()
 	var sets []*memberSet
-	if !isTooFast && usage.FreeBytes > usage.Capacity/4 {
+	if !isTooFast && usage.FreeBytes > (usage.LiveBytes+usage.FreeBytes)/4 {
 		sets = uploader.listFastSetsLocked(now, true)
 	}
 	if len(sets) == 0 {
