@@ -45,3 +45,14 @@ With real processes, 12 peers on one machine at a load average of 250, and store
 | Seconds | 1.54, 1.78, 2.39 | 1.67, 2.22, 1.69 |
 | CPU seconds of the writer | 2.3, 3.4, 2.8 | 2.0, 2.3, 2.1 |
 | Of all peers | 6.1, 8.6, 7.8 | 8.3, 9.0, 8.4 |
+
+## On 64 machines
+
+Two cores and 500 Mbit/s, one run each, on different hosts. The builds differ in other changes too.
+
+| | Direct, 8 writers | Indirect, 5 writers |
+|---|---|---|
+| Seconds to write a production shot, median | 43.5 | 26.6 |
+| Bytes that its writer's peer sends, over the shot | 2.98 | 1.28 |
+
+The mean peer passed on 0.14 shots for the writers, and so did each writer for the others. That leaves about 1.15 for its own shot. At most 61 of a writer's 7,500 indirect copies were resent. No run had full links.

@@ -288,3 +288,6 @@ With 495 peers and the kept values, the load falls from 9.93/12.58 to 9.60/11.45
 A fifth of the real peers sent under 0.75 shots, so the median one sent 1.22, which is 21 s of its link. They had fallen behind the others, and so had nothing to offer. Their peers used as much processor time as those
 that also sent a whole shot, which suggests contended hosts. They could serve each other, if sources named them to one another. That was not built: sending costs about half as much as receiving and reading, and they are the p99.
 The model has a ratio of only 1.10, so it could not have shown the balance. On 64 real machines the median peer sends 1.02 shots, and the first crowd takes 1.08 times as long as plain TCP.
+
+With the changes of this section and of [the start of a load](load-start.md), among others, a first crowd on 64 machines took 18.9/22.3 s, and plain TCP 18.5/19.1. Two earlier runs took 19.2/22.6 and 18.5/20.9, so that size shows no gain in time.
+The median peer sent 1,670 swarm messages instead of 2,620-2,860. The layers still took 1.1 s.
