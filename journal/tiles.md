@@ -8,7 +8,7 @@ peak, on a round trip of 2.8 ms ([the table](time-at-full-size.md)). That was ov
 ## Where a tile's time goes
 
 The question for separate machines: which part of a tile is ours? A temporary build took the kernel's receive timestamps at both ends, timed the handler, and modelled each uplink as a queue of the
-bytes that the peer had written. It is the commit "Trace the parts of a tile's latency, and pace large frames". 32 peers with two cores and 500 Mbit/s ran 088713a with it, on three shots. Each column is one
+bytes that the peer had written. It is commit b274fe2. 32 peers with two cores and 500 Mbit/s ran 088713a with it, on three shots. Each column is one
 run of 30 s, and the peers restarted between the settings. The default ran first after the shots were written, so its farm may include the archive's backlog. Means in ms:
 
 | | Farm | With 8 processors | With pacing | Peak | With 8 processors |
@@ -76,11 +76,27 @@ On the fake clock, with 245 peers, a round trip of 6 ms, dials of 35 ms, and 1,0
 
 The connections include the overlay's. That clock charges nothing for the handshakes, which now fall into the layers.
 
+### Together
+
+The peak on 64 machines of the same kind, with 60 saves a second on each; one run of 7894e99. It also has this release's changes to saves, layers and directories, and its round trip was 2.1 ms.
+
+| | 088713a on 32 machines | 7894e99 on 64 |
+|---|---|---|
+| Requests for tiles, for each task | 1,470 | 1,110 |
+| Their mean, ms | 9.1 | 6.2 |
+| From the end of the layers to that of the textures, by the medians, s | 4.1 | 2.1 |
+| Cold load, median/p90/p99, s | 6.9/12.8/19.9 | 4.5/5.7/10.0 |
+| Blocks fetched over bytes read | Not computed | 1.24 |
+
+The hosts differ, and the runs did not alternate. That cluster needed no early dial, so only the fake clock has shown their gain.
+
+The small shot fetched 161 and 175 MB with the changes to whole textures, and 168-174 with the profile's varying bytes ignored and the earlier share. The machine was too busy to compare its times.
+
 ## Not kept
 
 | Option | Measurement | Why not |
 |---|---|---|
-| Pace large frames in pieces of 59 KB, so that the uplink's queue stays under 1.5 ms | The farm's column above. Against the run with eight processors, 0.6 ms less between the kernels, or 0.15 s for a task | It was told the link's rate. An estimate that is too low would slow a crowd and a lone read, and one that is too high gains nothing. A queueing discipline that separates flows does this in the kernel. The trace's commit has the code |
+| Pace large frames in pieces of 59 KB, so that the uplink's queue stays under 1.5 ms | The farm's column above. Against the run with eight processors, 0.6 ms less between the kernels, or 0.15 s for a task | It was told the link's rate. An estimate that is too low would slow a crowd and a lone read, and one that is too high gains nothing. A queueing discipline that separates flows does this in the kernel. b274fe2 has the code |
 | An earlier hedge | With eight processors, 7% of the requests take over 12 ms, and 3% over 16 | A hedge at 12 ms would use the whole budget, and by calculation saves about 0.2 ms of the mean. Not built |
 | Stored outboards, so that the first slice hashes no whole block | The whole handler takes 0.3 ms | Not built |
 | The whole allowance for textures | By calculation 13 MiB more save 85 tiles | A task with few caches would fetch 1.45 times its reads |
@@ -96,4 +112,4 @@ The connections include the overlay's. That clock charges nothing for the handsh
 ## What stands in the way
 
 A task behind a profile still waits for 1,000 tiles, which is 1.7 s at 6.9 ms, and the first tasks of a shot for 1,200 or more. Only a looser bound on waste removes more. The slowest tasks run on machines that lose 35-50% of
-their CPU time; the textures of the slowest took 8 s. The changes have not run together on separate machines at the time of this entry.
+their CPU time; the slowest of the 64 lost 47%, and took 10.5 s.
