@@ -23,6 +23,8 @@ The traces are of `dd bs=1M` on a restarted peer with empty caches, on a machine
 | Ranges that are 2 MiB or more ahead are proposed on another goroutine | It takes 72 ms for each GiB out of the READs |
 | A reader spins beside a large READ unless a handler has blocked | Not measured by itself |
 
+The last two were not timed on a quiet machine, so it is unknown how much of the loss remains.
+
 ## Wrong guesses
 
 - That the reader waits for the network, since its CPU time is equal.

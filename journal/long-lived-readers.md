@@ -33,6 +33,8 @@ Most loads waited at 20-90 lookups, and four at 190-450: **at every file**. A bu
 | The lasting mark | A fake tree: missed lookups of 200 written files | 200 | Under 30 |
 | The queue | Not measured by itself | | |
 
+With all of them, one run at a load average of 250 still had 3,870 missed lookups. So they remove the worst loads, and have not been shown to close the gap. They were not timed on a quiet machine.
+
 ## What remains
 
 - **A shot's first directories.** Each costs three waits in sequence: itself, its version directory, and its first file. 62e90e5 loaded the subtree at the lookup of the shot, which also
