@@ -116,6 +116,7 @@ linters:
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/keeper/journal
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/tree
@@ -142,6 +143,7 @@ linters:
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/keeper/journal
             - github.com/pumalo/pumalo/internal/location
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/overlay
@@ -242,6 +244,8 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/keeper/journal
+            - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
@@ -258,6 +262,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/keeper
             - github.com/pumalo/pumalo/internal/activity
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
@@ -283,7 +288,7 @@ linters:
             - {pkg: github.com/pumalo/pumalo/internal/mount$, desc: the live and the pinned file system share only packages nodes and treefs}
             - {pkg: github.com/pumalo/pumalo/internal/mount/pinned, desc: the live and the pinned file system share only packages nodes and treefs}
         fuse:
-          files: ["$all", "!**/internal/mount/**", "!**/internal/bench/**", "!**/test/**"]
+          files: ["$all", "!**/internal/{keeper,mount}/**", "!**/internal/bench/**", "!**/test/**"]
           deny:
             - {pkg: github.com/hanwen/go-fuse, desc: FUSE belongs to internal/mount}
   exclusions:

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -50,32 +48,22 @@ func newRunCommand(env *environment, role rpc.Role) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run",
 		Short:   "Run the node in the foreground",
-		Long:    "Run the node until SIGTERM or SIGINT, and write its log to standard error as JSON records.",
+		Long:    "Run the node until SIGTERM or SIGINT, and write its log to standard error as JSON records. SIGHUP reloads a peer.",
 		Example: "  pumalo " + role.String() + " run --config " + roleDefaults[role].configPath,
 		Args:    requireArguments(0, 0),
 	}
 	loadConfig := addConfigFlag(command, role)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if role == rpc.RolePeer {
+			return node.RunPeer(command.Context(), command.Flag("config").Value.String(), loadConfig, env.stderr)
+		}
 		config, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		if err = node.Run(command.Context(), config, env.stderr); errors.Is(err, node.ErrRingReplaced) && command.Context().Err() == nil {
-			slog.Warn("restarting", "error", err)
-			return errors.Join(err, restartProcess())
-		}
-		return err
+		return node.Run(command.Context(), config, env.stderr)
 	}
 	return command
-}
-
-// restartProcess keeps the process ID, so it needs no service manager. It returns only after a failure.
-func restartProcess() error {
-	path, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	return syscall.Exec(path, os.Args, os.Environ())
 }
 
 // setupOptions are the flags that init and join share.

@@ -12,17 +12,18 @@ import (
 func init() { registerCommand(groupCluster, newPeerCommand) }
 
 func newPeerCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "peer", Short: "Run or drain this workstation's peer, or accept the loss of others", Example: "  pumalo peer drain"}
-	command.AddCommand(newRunCommand(env, rpc.RolePeer), newAcceptLossCommand(env), newBlockMountPointCommand(), newPeerUnmountCommand(), &cobra.Command{
-		Use:   "drain",
-		Short: "Move this peer's blocks to other peers",
-		Long: `Move every block that this peer stores to other peers, so that it can leave without any block ever having fewer than
+	command := &cobra.Command{Use: "peer", Short: "Run, reload or drain this workstation's peer, or accept the loss of others", Example: "  pumalo peer drain"}
+	command.AddCommand(newRunCommand(env, rpc.RolePeer), newReloadCommand(env), newCheckReloadCommand(env), newAcceptLossCommand(env),
+		newBlockMountPointCommand(), newPeerUnmountCommand(), &cobra.Command{
+			Use:   "drain",
+			Short: "Move this peer's blocks to other peers",
+			Long: `Move every block that this peer stores to other peers, so that it can leave without any block ever having fewer than
 three copies. Its mount keeps working, and it stores no block until it restarts. Interrupting the command returns
 the peer to normal service.`,
-		Example: "  pumalo peer drain && systemctl disable --now pumalo-peer",
-		Args:    requireArguments(0, 0),
-		RunE:    func(command *cobra.Command, _ []string) error { return runDrain(command.Context(), env) },
-	})
+			Example: "  pumalo peer drain && systemctl disable --now pumalo-peer",
+			Args:    requireArguments(0, 0),
+			RunE:    func(command *cobra.Command, _ []string) error { return runDrain(command.Context(), env) },
+		})
 	return command
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -50,6 +51,7 @@ type Client struct {
 	sessionSemaphore chan struct{}
 
 	mu           sync.Mutex
+	journal      *journal.Journal // nil without a keeper
 	session      *Session
 	files        map[id.Identity]*lockedFile
 	otherMarkers map[id.Identity]*foundMarkers
@@ -170,6 +172,7 @@ func (c *Client) Unlock(ctx context.Context, identity id.Identity, lock Lock) er
 	file := c.files[identity]
 	if file != nil && file.session != nil {
 		file.held = file.held.removeRange(lock.encode(file.session.name))
+		file.saveRecordLocked()
 	}
 	c.mu.Unlock()
 	if file == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/filelock/filelockpb"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -30,6 +31,7 @@ type lockedFile struct {
 	held       lockList
 	requests   []*request // in order of arrival
 	isNotified bool
+	record     journal.Record
 
 	// Used only by serveRequests.
 	records *fileRecords // as last read or written; nil if they must be read
@@ -77,6 +79,7 @@ func (f *lockedFile) removeIfUnused(isFlushed bool) (isRemoved, hasWaiter bool) 
 	defer c.mu.Unlock()
 	if len(f.requests)+len(f.held) == 0 && (!f.hasSentCommit || isFlushed && !f.records.hasSession(f.session.name)) {
 		delete(c.files, f.identity)
+		c.journal.Delete(&f.record)
 		delete(c.otherMarkers, f.identity)
 		c.lastUseTime = time.Now()
 		return true, false
@@ -126,6 +129,7 @@ func (f *lockedFile) beginUpdate() *update {
 		f.dropFinishedLocked()
 		f.session, f.held, f.records, f.checkTime = nil, nil, nil, time.Time{}
 		f.mustNotify, f.hasSentCommit, f.hasUnknownCommit = false, false, false
+		f.saveRecordLocked()
 	}
 	select {
 	case <-f.wakeup: // This update serves whatever has arrived.

@@ -63,6 +63,7 @@ func (u *update) prepareSession(ctx context.Context) error {
 		}
 		f.client.mu.Lock()
 		f.session = session
+		f.saveRecordLocked()
 		f.client.mu.Unlock()
 	}
 	if f.hasUnknownCommit || f.session.hasUnfencedChange() || (needsSession && f.session.isRenewalOverdue()) {
@@ -171,7 +172,7 @@ func (u *update) finishRequests(planned *schedule, commit pointer.Commit, commit
 			f.held = f.held.downgradeRange(lock) // Another owner may share those bytes already.
 		}
 	}
-	if commitErr != nil {
+	if f.saveRecordLocked(); commitErr != nil {
 		return
 	}
 	if len(planned.granted) > 0 {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/node"
 )
 
@@ -34,17 +35,30 @@ func (c *Cluster) Down(ctx context.Context) error {
 // Stop ends nodes gracefully, also if they are paused. Their mounts stay until Down, and fail every call.
 func (c *Cluster) Stop(ctx context.Context, nodes ...*Node) error {
 	return c.forEachNode(nodes, func(described *Node) error {
-		err := described.endProcess(ctx, syscall.SIGTERM)
+		err := described.endNode(ctx, syscall.SIGTERM)
 		if errors.Is(err, context.DeadlineExceeded) {
-			err = described.endProcess(ctx, syscall.SIGKILL)
+			err = described.endNode(ctx, syscall.SIGKILL)
 		}
 		return err
 	})
 }
 
-// Kill ends nodes as a crash would.
+// Kill ends nodes as a crash of their machines would, so that their mounts fail every call.
 func (c *Cluster) Kill(ctx context.Context, nodes ...*Node) error {
-	return c.forEachNode(nodes, func(described *Node) error { return described.endProcess(ctx, syscall.SIGKILL) })
+	return c.forEachNode(nodes, func(described *Node) error { return described.endNode(ctx, syscall.SIGKILL) })
+}
+
+// KillProcess ends only the process of a peer, whose mounts then wait for its next start.
+func (c *Cluster) KillProcess(ctx context.Context, peer *Node) error {
+	return errors.Join(peer.endProcess(ctx, syscall.SIGKILL), c.saveManifest())
+}
+
+// endNode is endProcess, and ends the keeper of a peer too.
+func (n *Node) endNode(ctx context.Context, signal syscall.Signal) error {
+	if err := n.endProcess(ctx, signal); err != nil || n.config.Peer == nil {
+		return err
+	}
+	return keeper.EndMounts(n.config.Peer.Socket)
 }
 
 func (c *Cluster) forEachNode(nodes []*Node, action func(*Node) error) error {

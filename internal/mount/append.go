@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
@@ -47,6 +48,8 @@ type appendState struct {
 	partial atomic.Pointer[partialAppend] // changes under mu
 	// reservedBytes is the share of fileSystem.partialAppendBytes that partial holds.
 	reservedBytes int64
+	// record says that partial has bytes which would be lost with this process.
+	record journal.Record
 	// unjoinedEnd is the offset after the last request, if that may have begun a call of unknown length.
 	unjoinedEnd int64
 }
@@ -68,7 +71,6 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 		}
 		if state.partial.Store(nil); handle.Caching != openfile.BypassPages {
 			// A READ between the requests has cached zeros for the earlier ones. The kernel locks only pages of this request.
-			r.fs.startExitMonitor()
 			r.fs.Kernel.InodeNotify(r.Inode.ID, p.offset, int64(len(p.data)))
 		}
 		return r.syncAfterWrite(handle, input)
@@ -86,7 +88,7 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 		case call.Length == 0 || mayBeContinuation:
 			state.unjoinedEnd = end
 		default:
-			return r.beginPartialAppendLocked(handle, call, data, offset)
+			return r.beginPartialAppendLocked(input.Fh, call, data, offset)
 		}
 	}
 	if err := handle.Write(r, r.getCaller(), data, offset, mode); err != nil {
@@ -95,8 +97,8 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 	return r.syncAfterWrite(handle, input)
 }
 
-func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process.WriteCall, data []byte, offset int64) error {
-	state, length := &r.Inode.State.appends, call.Length
+func (r *request) beginPartialAppendLocked(handleID uint64, call process.WriteCall, data []byte, offset int64) error {
+	handle, state, length := r.fs.files.Get(handleID), &r.Inode.State.appends, call.Length
 	if err := handle.CheckAppend(r, length); err != nil {
 		return err
 	}
@@ -108,6 +110,7 @@ func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process
 	partial := &partialAppend{handle, r.getCaller(), call.Text, offset, append(make([]byte, 0, length), data...), time.Now()}
 	state.partial.Store(partial)
 	state.reservedBytes = length
+	r.fs.Kernel.Journal.Save(&state.record, journal.KindPartialAppend, 0, func(c *journal.Codec) { journal.CodeIntegers(c, &handleID) })
 	go r.fs.watchPartialAppend(r.Inode, partial)
 	return nil
 }
@@ -131,6 +134,9 @@ func (fs *fileSystem) watchPartialAppend(file *inode, p *partialAppend) {
 func (r *request) releaseAppendBytesLocked() {
 	r.fs.partialAppendBytes.Release(r.Inode.State.appends.reservedBytes)
 	r.Inode.State.appends.reservedBytes = 0
+	if r.Inode.State.appends.partial.Load() == nil {
+		r.fs.Kernel.Journal.Delete(&r.Inode.State.appends.record)
+	}
 }
 
 // writePartialAppendLocked passes on the bytes of a call that has ended early, as after a fault in its buffer.

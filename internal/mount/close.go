@@ -45,10 +45,16 @@ func (r *request) countSave(handleID uint64, acknowledge func() error) error {
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	fs.serveSave(nil, &input.InHeader, "release", func(r *request) error {
 		if r.Inode.Kind != nodes.CurrentFile {
-			fs.pastFiles.Remove(input.Fh).unpin()
+			if handle := fs.pastFiles.Remove(input.Fh); handle != nil {
+				fs.Kernel.Journal.Delete(&handle.record)
+				handle.unpin()
+			}
 			return nil
 		}
 		handle := fs.files.Remove(input.Fh)
+		if handle == nil { // An earlier process has released it.
+			return nil
+		}
 		r.finishPartialAppend(handle, true)
 		err := handle.Release(r)
 		if attributes := &r.Inode.State.attributes; attributes.hasOpenTimeout.Load() && !r.Inode.State.file.IsOpen() {

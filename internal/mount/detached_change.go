@@ -42,6 +42,7 @@ func (c *runningChange) detach() bool {
 		}
 	}
 	c.request.IsDetached.Store(true)
+	c.saveRecord()
 	c.countDetachedOpen(1)
 	t.mu.Lock()
 	t.detached[threadID] = c
@@ -78,6 +79,7 @@ func (c *runningChange) remove() bool {
 	}
 	t.mu.Unlock()
 	if isPresent {
+		c.request.fs.Kernel.Journal.Delete(&c.record)
 		c.request.fs.releaseChildren(c.walked.steps)
 		go func() {
 			if <-c.done; c.err == nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 )
@@ -35,6 +36,7 @@ type changedEntry struct {
 
 // runningChange is one change of the entries or attributes of directories.
 type runningChange struct {
+	record  journal.Record // while it is detached
 	request *request
 	// entries is empty for a change of the attributes of request.inode.
 	entries []changedEntry

@@ -97,8 +97,12 @@ func (r *request) newNameGetter(file *inode) func() openfile.Name {
 	}
 	t.Lock()
 	defer t.Unlock()
-	used, names := t.findUsedNameLocked(r.Caller.Pid, file, isOpen), file.State.openedNames
-	tracked := new(fileName)
+	return t.trackNameLocked(file, t.findUsedNameLocked(r.Caller.Pid, file, isOpen))
+}
+
+// trackNameLocked returns the name getter of an open of file as used.
+func (t *inodeTable) trackNameLocked(file *inode, used fileName) func() openfile.Name {
+	tracked, names := new(fileName), file.State.openedNames
 	if index := slices.IndexFunc(names, func(name *fileName) bool { return name.dentry == used.dentry }); index >= 0 {
 		tracked = names[index]
 		names = slices.Delete(names, index, index+1)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
@@ -46,9 +47,9 @@ type fileSystem struct {
 	// sizeRefreshers has the ID of each thread that is in refreshSize.
 	sizeRefreshers sync.Map
 
-	watches         watchState
-	exitMonitorOnce sync.Once
-	canSuspend      bool
+	watches          watchState
+	interruptedCalls interruptedCalls
+	canSuspend       bool
 }
 
 func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
@@ -68,6 +69,11 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 	root := &inode{Kind: nodes.CurrentDirectory, Identity: id.RootIdentity}
 	fs.inodes.initialize(root)
 	fs.changes.initialize()
+	// The kernel could not keep the entries of a READDIRPLUS, because files have no entry timeout. ExplicitDataCacheControl
+	// stays off: a lock can move a file to a shorter version, and read would keep using the old size.
+	options := config.NewMountOptions()
+	options.EnableLocks, options.DisableReadDirPlus = true, true
+	fs.Kernel = fusechannel.New(notifyingFileSystem{fs}, options)
 	root.State.lastAttributes.Store(new(newUnknownDirectoryAttributes(root.Identity.InodeNumber())))
 	return fs
 }
@@ -84,7 +90,10 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	if !fs.Begin(&r.Request, interrupt, header, operation) {
 		return fuse.Status(syscall.ESTALE)
 	}
-	err := r.ClassifyCancellation(handle(r))
+	err := r.checkInterruptedChange()
+	if err == nil {
+		err = r.ClassifyCancellation(handle(r))
+	}
 	if errkind.Of(err) == errkind.Canceled {
 		err = r.interruptOwnChange(err)
 	}

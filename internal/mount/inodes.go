@@ -22,6 +22,9 @@ type (
 type inodeState struct {
 	file *openfile.File // of a current file, whose ID is the node ID
 
+	// mayLackLookups marks an inode of an earlier process.
+	mayLackLookups bool
+
 	// The lock of inodeTable guards these.
 	entryCache entryCache
 	directoryState

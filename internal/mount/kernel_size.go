@@ -60,7 +60,6 @@ func (fs *fileSystem) findCallerDescriptor(threadID uint32, inodeNumber uint64, 
 
 // refreshSize makes the kernel fetch the attributes of the descriptor's file. cachedSize is the size that it has afterwards.
 func (fs *fileSystem) refreshSize(descriptor process.Descriptor) (fetchedSize, cachedSize int64, err error) {
-	fs.startExitMonitor()
 	fs.Kernel.EnsureReader()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

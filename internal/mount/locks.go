@@ -89,7 +89,9 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 		}
 	}()
 	fs.Kernel.EnsureReader()
+	fs.Kernel.EndChange()
 	waitErr := lock.Wait(waiting)
+	fs.Kernel.BeginChange()
 	status = fs.serve(interrupt, &input.InHeader, "lock", func(r *request) error {
 		switch {
 		case waitErr == nil:

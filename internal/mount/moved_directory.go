@@ -222,7 +222,6 @@ func (fs *fileSystem) lookUpMovedDirectory(ctx context.Context, identity id.Iden
 	if err != nil {
 		return err
 	}
-	fs.startExitMonitor()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	threadID := uint32(unix.Gettid())

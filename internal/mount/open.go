@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
@@ -24,7 +27,12 @@ const createAndOpenOperation = "create and open"
 var cachingFlags = [...]uint32{openfile.KeepPages: fuse.FOPEN_KEEP_CACHE, openfile.DropPages: 0, openfile.BypassPages: fuse.FOPEN_DIRECT_IO}
 
 // pastHandle is an open file from history.
-type pastHandle struct{ unpin func() }
+type pastHandle struct {
+	id, requestID uint64
+	version       id.Version
+	unpin         func()
+	record        journal.Record
+}
 
 func decodeOpenFlags(flags uint32) openfile.Intent {
 	mode, truncates := flags&syscall.O_ACCMODE, flags&syscall.O_TRUNC != 0
@@ -44,7 +52,7 @@ func (fs *fileSystem) Open(interrupt <-chan struct{}, input *fuse.OpenIn, out *f
 		}
 		if intent.Writes {
 			r.OutagePolicy = pointer.WaitInRecentOutage
-			if err := r.waitForDetachedOpens(); err != nil {
+			if err := cmp.Or(r.waitForDetachedOpens(), r.repeatUnnamedOpen()); err != nil {
 				return err
 			}
 		}
@@ -147,6 +155,7 @@ func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func()
 		r.RecordReader(handle.GetState().Node)
 	}
 	out.Fh, out.OpenFlags = r.fs.files.Add(handle), cachingFlags[handle.Caching]
+	handle.Register(out.Fh, r.ID)
 	return nil
 }
 
@@ -164,7 +173,10 @@ func (r *request) openPast(intent openfile.Intent, out *fuse.OpenOut) error {
 	if err := r.GetCredentials().CheckAccess(state.Node.Root, intent.GetAccess()); err != nil {
 		return err
 	}
-	out.Fh = r.fs.pastFiles.Add(&pastHandle{r.fs.Namespace.PinPastVersion(state.Node.Pointer.Version)})
+	handle := &pastHandle{requestID: r.ID, version: state.Node.Pointer.Version, unpin: r.fs.Namespace.PinPastVersion(state.Node.Pointer.Version)}
+	handle.id = r.fs.pastFiles.Add(handle)
+	r.fs.Kernel.Journal.Save(&handle.record, journal.KindPastHandle, 0, handle.codeRecord)
+	out.Fh = handle.id
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 	return nil
 }

@@ -43,13 +43,19 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 				return err
 			}
 		}
-		out.Fh = fs.directories.Add(new(directoryHandle))
+		handle := newDirectoryHandle()
+		out.Fh = fs.directories.Add(handle)
+		r.RegisterListing(&handle.Listing, out.Fh)
 		return nil
 	})
 }
 
 // ReleaseDir implements fuse.RawFileSystem.
-func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) { fs.directories.Remove(input.Fh) }
+func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
+	if handle := fs.directories.Remove(input.Fh); handle != nil { // An earlier process may have released it.
+		fs.ReleaseListing(&handle.Listing)
+	}
+}
 
 // ReadDir implements fuse.RawFileSystem.
 func (fs *fileSystem) ReadDir(interrupt <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {

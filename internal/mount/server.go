@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/mounttable"
@@ -64,19 +65,20 @@ func Mount(config treefs.Config, liveConfig LiveConfig) (server *Server, err err
 		return nil, err
 	}
 	fs := newFileSystem(config, liveConfig)
+	if err := fs.Kernel.UseKeeper(config.Keeper); err != nil {
+		return nil, err
+	}
 	if fs.openFiles, err = fs.newOpenFileTable(); err != nil {
 		return nil, err
 	}
-	// The kernel could not keep the entries of a READDIRPLUS, because files have no entry timeout. ExplicitDataCacheControl
-	// stays off: a lock can move a file to a shorter version, and read would keep using the old size.
-	options := config.NewMountOptions()
-	options.EnableLocks, options.DisableReadDirPlus = true, true
-	fs.Kernel = fusechannel.New(notifyingFileSystem{fs}, options)
+	fs.restoreState(new(fusechannel.Inheritance))
 	if err := ReplaceDeadMount(config.Directory, fs.Kernel.Mount); err != nil {
 		return nil, err
 	}
 	fs.ObservePurges()
-	return &Server{fs}, nil
+	mounted, err := readMountRecord(config.Directory)
+	fs.Kernel.Journal.Save(new(journal.Record), journal.KindLiveMount, 0, mounted.codeFields)
+	return &Server{fs}, err
 }
 
 // Close keeps the unsaved writes, and makes every later call fail with ENOTCONN. The mount stays in place, so that its

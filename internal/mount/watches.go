@@ -35,7 +35,6 @@ type watchState struct {
 // NotifyWatches raises IN_MODIFY and IN_CLOSE_WRITE. Its calls fail if the kernel has forgotten the inode, which then has no watch.
 func (w workstation) NotifyWatches(fileID uint64) {
 	watches, path := &w.fs.watches, filepath.Join(w.fs.Directory, namespace.ControlDirectoryName, watchedFileName)
-	w.fs.startExitMonitor()
 	watches.mu.Lock()
 	defer watches.mu.Unlock()
 	runtime.LockOSThread()

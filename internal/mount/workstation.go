@@ -23,26 +23,29 @@ func (fs *fileSystem) newOpenFileTable() (*openfile.Table, error) {
 	return openfile.New(openfile.Config{
 		Namespace: fs.Namespace, Kernel: workstation{fs}, System: workstation{fs},
 		BaseLogPath: fs.SocketPath + ".bases", BootID: strings.TrimSpace(string(bootID)), Logger: fs.Logger,
-		SpoolDirectory: fs.SpoolDirectory,
+		SpoolDirectory: fs.SpoolDirectory, Journal: fs.Kernel.Journal,
 	})
 }
 
 func (w workstation) InvalidateAttributes(fileID uint64) { w.fs.Kernel.InodeNotify(fileID, -1, 0) }
 
 func (w workstation) InvalidatePages(fileID uint64, offset int64) {
-	w.fs.startExitMonitor()
 	w.fs.Kernel.InodeNotify(fileID, offset, 0)
 }
 
 func (w workstation) ResetPages(fileID uint64, size int64) {
 	if size > 0 {
-		w.StorePages(fileID, size-1, []byte{0})
+		w.fs.Kernel.InodeNotifyStoreCache(fileID, size-1, []byte{0})
 	}
-	w.fs.Kernel.InodeNotify(fileID, 0, 0)
+	w.fs.Kernel.ResetInode(fileID)
 }
 
 func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
-	w.fs.Kernel.InodeNotifyStoreCache(fileID, offset, data)
+	if len(data) == 1 {
+		w.fs.Kernel.StoreLastByte(fileID, offset+1, data[0])
+	} else {
+		w.fs.Kernel.InodeNotifyStoreCache(fileID, offset, data)
+	}
 }
 
 // ConfirmSize stats the descriptor that is being locked, or else all for inodeNumber, until the kernel has kept an answer.

@@ -4,8 +4,10 @@ import (
 	"errors"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 // BlockMountPoint makes calls on the peer's mount point fail until the peer has mounted. It also fails if this process
@@ -21,6 +23,27 @@ func BlockMountPoint(config *Config) error {
 	return blockErr
 }
 
+// newRingObserver returns the peer's ringclient.Config.OnRingFound. The mounts of an earlier process may show versions that a
+// restored ring has lost, although this process has observed no commit.
+func (p *process) newRingObserver() func(*ringpb.Membership) {
+	hasEarlierMounts, known := keeper.IsExpectingPeer(p.config.Peer.Socket), p.addresses.getKnownRing()
+	return func(found *ringpb.Membership) {
+		if hasEarlierMounts && found.Supersedes(known) {
+			p.abort(ErrRingReplaced)
+		}
+		p.addresses.setKnownRing(found)
+	}
+}
+
+// endEarlierMounts ends the mounts that await this peer, if it is stopped before it has taken them over. After another failure of
+// its start they wait for the next attempt.
+func (p *process) endEarlierMounts() error {
+	if p.keeper != nil || p.lifetime.Err() == nil {
+		return nil
+	}
+	return keeper.EndMounts(p.config.Peer.Socket)
+}
+
 // ReleaseMountPoints removes the mount and the pinned mounts that a stopped peer has left.
 func ReleaseMountPoints(config *Config) error {
 	if config.Peer == nil {
@@ -31,7 +54,7 @@ func ReleaseMountPoints(config *Config) error {
 	} else if pid != 0 {
 		return errkind.WouldBlock.Errorf("the peer is running as process %d: stop it first", pid)
 	}
-	err := pinnedmount.DetachAll(config.Peer.Socket)
+	err := errors.Join(keeper.EndMounts(config.Peer.Socket), pinnedmount.DetachAll(config.Peer.Socket))
 	if config.Peer.Mount != "" {
 		err = errors.Join(err, mount.ReleaseMountPoint(config.Peer.Mount))
 	}

@@ -2,7 +2,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +17,9 @@ import (
 
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/loglimit"
-	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
@@ -30,6 +30,8 @@ import (
 const (
 	// ShutdownTimeout limits a graceful stop. Exceeding it loses nothing, because a node tolerates a crash.
 	ShutdownTimeout = 15 * time.Second
+	// reloadStopTimeout replaces it while programs wait for the next process.
+	reloadStopTimeout = 250 * time.Millisecond
 
 	// A killed process releases its lock slightly before its sockets.
 	addressInUseTimeout       = 2 * time.Second
@@ -47,8 +49,9 @@ type process struct {
 	metrics     *prometheus.Registry
 	routes      *http.ServeMux // of the metrics address
 	phase       atomic.Pointer[string]
-	// abort stops the node, and makes Run return the error.
-	abort func(error)
+	// abort ends lifetime, which stops the node, and makes Run return the error.
+	lifetime context.Context
+	abort    func(error)
 
 	// installFaultHook sets these.
 	readWallClock func() time.Time
@@ -60,11 +63,23 @@ type process struct {
 	seenIndexes *tree.SeenIndexes // nil in a ring member
 	ring        *ringclient.Client
 
+	// These are nil in a ring member. keeper and mounted are set as the peer opens its mounts.
+	succession *succession
+	keeper     *keeper.Client
+	mounted    *mount.Server
+	// isHandedOver is set once the next program of this process is to go on with the mounts.
+	isHandedOver atomic.Bool
+
 	cleanups []func() error
 }
 
 // Run starts the node, serves until ctx ends, and then stops it gracefully. It writes JSON log records to logOutput.
 func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
+	return runProcess(ctx, config, nil, logOutput)
+}
+
+// runProcess allows reloads unless s is nil.
+func runProcess(ctx context.Context, config *Config, s *succession, logOutput io.Writer) error {
 	if err := BlockMountPoint(config); err != nil {
 		return err
 	}
@@ -74,10 +89,11 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	}
 	logger := slog.New(loglimit.NewHandler(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel}))).With("node", credentials.Name)
 	slog.SetDefault(logger)
-	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
+	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux(), succession: s}
 
 	stopContext := ctx
 	ctx, p.abort = context.WithCancelCause(ctx)
+	p.lifetime = ctx
 	defer p.abort(nil)
 
 	p.installFaultHook()
@@ -87,6 +103,10 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {
 		p.setPhase(phaseReady)
+		if s != nil {
+			s.finishReload(nil)
+			close(s.isReady)
+		}
 		<-ctx.Done()
 	}
 	if stopContext.Err() != nil {
@@ -94,8 +114,21 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
+	if s.canRollBack() && !p.isHandedOver.Load() && ctx.Err() == nil {
+		err = errors.Join(err, p.handOverMounts(ctx))
+	}
+	if p.isHandedOver.Load() {
+		p.setPhase("reloading")
+		if stopErr := p.stop(reloadStopTimeout); stopErr != nil {
+			logger.Warn("stopping for the reload failed", "error", stopErr)
+		}
+		if stopContext.Err() != nil {
+			return p.keeper.Stop()
+		}
+		return err
+	}
 	p.setPhase("stopping")
-	return errors.Join(err, p.stop())
+	return errors.Join(err, p.stop(ShutdownTimeout))
 }
 
 func loadCredentials(config *Config) (*pki.Credentials, error) {
@@ -118,6 +151,9 @@ func (p *process) start(ctx context.Context) (err error) {
 		}
 		p.addCleanup(lock.Close)
 	}
+	if p.config.Peer != nil {
+		p.addFinalCleanup(p.endEarlierMounts)
+	}
 	if err := p.startMonitoring(ctx); err != nil {
 		return err
 	}
@@ -138,15 +174,15 @@ func (p *process) start(ctx context.Context) (err error) {
 		if !settings.DisableReadLeases {
 			ringConfig.LeaseClock = lease.ReadBootTime
 		}
-		ringConfig.OutageTimeout = cmp.Or(time.Duration(settings.Timeout), namespace.DefaultTimeout)
-		ringConfig.KnownRing, ringConfig.OnRingFound = p.addresses.getKnownRing(), p.addresses.setKnownRing
+		ringConfig.OutageTimeout = p.getTimeout()
+		ringConfig.KnownRing, ringConfig.OnRingFound = p.addresses.getKnownRing(), p.newRingObserver()
 		ringConfig.OnRingReplaced = func() { p.abort(ErrRingReplaced) }
 		p.seenIndexes = tree.OpenSeenIndexes(settings.Socket+".seen", p.logger)
 		p.addCleanup(p.seenIndexes.Close)
 		ringConfig.EarlierIndex, ringConfig.OnEarlierIndexMissing = p.seenIndexes.GetMaximum(), p.seenIndexes.SetMaximum
 	}
 	p.ring = ringclient.New(ringConfig)
-	p.addCleanup(func() error { p.ring.Close(); return nil })
+	p.addFinalCleanup(func() error { p.ring.Close(); return nil })
 
 	if p.config.Ring != nil {
 		return p.startMember()
@@ -172,7 +208,7 @@ func (p *process) startTask(task func(context.Context)) {
 	})
 }
 
-func (p *process) stop() error {
+func (p *process) stop(timeout time.Duration) error {
 	result := make(chan error, 1)
 	go func() {
 		var err error
@@ -184,8 +220,8 @@ func (p *process) stop() error {
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(ShutdownTimeout):
-		return fmt.Errorf("the node did not stop within %s", ShutdownTimeout)
+	case <-time.After(timeout):
+		return fmt.Errorf("the node did not stop within %s", timeout)
 	}
 }
 

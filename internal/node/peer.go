@@ -22,8 +22,10 @@ import (
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/localapi"
 	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/pinned"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -128,9 +130,12 @@ func (p *peer) start(ctx context.Context) error {
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
 	p.addCleanup(quotas.Close)
-	p.addCleanup(func() error { p.namespace.Close(); return nil })
+	p.addFinalCleanup(func() error { p.namespace.Close(); return nil })
 	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus, quotas))
-	return p.serveWorkstation(apiConfig)
+	if err := p.serveWorkstation(apiConfig); err != nil || p.succession == nil {
+		return err
+	}
+	return p.serveReloads()
 }
 
 // newTicket returns none while the ring leader may be of a release without receipts.
@@ -195,14 +200,31 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	settings := p.config.Peer
 	mountConfig := treefs.Config{Namespace: p.namespace, Profiles: p.profiles, CacheBytes: int64(settings.DiskCache), SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
 		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
-	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
+	liveConfig := mount.LiveConfig{
+		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), IsRelativeTime: history.IsRelativeTime,
+		ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
+		HoldName:          p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Metrics: p.metrics,
+	}
+	if err := os.MkdirAll(filepath.Dir(settings.Socket), 0o755); err != nil {
+		return err
+	}
+	if p.keeper, err = keeper.Start(keeper.Config{SocketPath: settings.Socket, Timeout: p.getTimeout(), Logger: p.logger}); err != nil {
+		return err
+	}
+	p.addFinalCleanup(p.keeper.Stop)
+	// Resuming comes first, because anything that reads /proc can wait for a process that waits for a mount.
+	mountConfig.Keeper = p.keeper
+	taskViews, pinnedViews, liveMountConfig := pinned.ResumeViews(mountConfig, true), pinned.ResumeViews(mountConfig, false), mountConfig
+	liveMountConfig.Directory = settings.Mount
+	if p.mounted, err = mount.Resume(liveMountConfig, liveConfig); err != nil {
+		return err
+	}
+	p.keeper.CloseUntaken()
+	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig, pinnedViews); err != nil {
 		return err
 	}
 	p.addCleanup(apiConfig.PinnedMounts.Close)
 
-	if err := os.MkdirAll(filepath.Dir(settings.Socket), 0o755); err != nil {
-		return err
-	}
 	// Handlers precede the socket, because a client that waits through a restart connects at once.
 	var methods rpc.Mux
 	api := localapi.Register(&methods, apiConfig)
@@ -217,21 +239,18 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return nil
 	}
 
-	views, err := taskview.Start(taskview.Config{Mount: mountConfig, DataDirectory: p.config.DataDirectory, Metrics: p.metrics})
+	views, err := taskview.Start(taskview.Config{Mount: mountConfig, DataDirectory: p.config.DataDirectory, ResumedViews: taskViews, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
 	p.addCleanup(views.Close)
-	mountConfig.Directory = settings.Mount
-	mounted, err := mount.Mount(mountConfig, mount.LiveConfig{
-		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), IsRelativeTime: history.IsRelativeTime,
-		ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
-		HoldName:          p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Metrics: p.metrics,
-	})
-	if err != nil {
-		return err
+	if p.mounted == nil {
+		if p.mounted, err = mount.Mount(liveMountConfig, liveConfig); err != nil {
+			return err
+		}
 	}
-	p.addCleanup(mounted.Close)
+	// A mount that has refused calls must not be resumed, even if this process is killed during its stop.
+	p.addFinalCleanup(func() error { return errors.Join(p.keeper.Stop(), p.mounted.Close()) })
 	return nil
 }
 

@@ -49,7 +49,7 @@ func (p *peer) joinOverlay(ctx context.Context) error {
 	if err := p.overlay.Join(ctx); err != nil {
 		return err
 	}
-	p.addCleanup(func() error {
+	p.addFinalCleanup(func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 		defer cancel()
 		if err := p.overlay.Leave(ctx); err != nil {

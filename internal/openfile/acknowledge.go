@@ -276,6 +276,7 @@ func (h *Handle) Release(ctx context.Context) error {
 	} else if isExclusive, unlock := editMu.lockOrShare(); !isExclusive {
 		// Releases that wait for a slow commit would use up the kernel's background requests, which reads need too.
 		unlock()
+		h.deleteRecord()
 		go func() {
 			editMu.Lock()
 			defer editMu.Unlock()

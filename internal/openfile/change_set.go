@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -166,27 +164,13 @@ func copyRanges(ctx context.Context, target *version.FileEditor, source version.
 	return nil
 }
 
-// sharedUpload holds the blocks of a File's editors, and of failed saves that are still to be listed.
-type sharedUpload struct {
-	storage.Upload
-	referenceCount atomic.Int32
-}
-
-func (u *sharedUpload) retain() *sharedUpload {
-	u.referenceCount.Add(1)
-	return u
-}
-
-func (u *sharedUpload) release() {
-	if u.referenceCount.Add(-1) == 0 {
-		u.Close()
-	}
-}
-
 func (f *File) newEditor(content version.Content) *version.FileEditor {
 	if f.upload == nil {
 		f.upload = (&sharedUpload{Upload: f.table.tree.NewUpload()}).retain()
 		f.upload.RetryUntilClose()
+		if f.table.Journal != nil {
+			f.upload.blocks = map[id.Hash]struct{}{}
+		}
 	}
 	return f.table.tree.Versions.NewFileEditor(content, f.upload)
 }

@@ -244,7 +244,7 @@ func mergeChanges(ctx context.Context, changes *changeSet, source version.Conten
 // replaced the File's version.
 func (f *File) finishChanges(ctx context.Context, changes *changeSet, source version.Content, saved tree.Node, isViewSaved, isConsecutive bool) {
 	for _, lock := range f.findWriterLocks(changes) {
-		lock.content = saved.Root.Content
+		lock.content, lock.contentSequence, lock.isRecordCurrent = saved.Root.Content, saved.Root.ContentSequence, false
 	}
 	f.followSavedChanges(ctx, changes.newSave(), source, saved)
 	f.removeChangeSet(changes)

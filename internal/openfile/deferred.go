@@ -59,6 +59,9 @@ func (t *Table) CreateAndOpen(ctx context.Context, caller Caller, name Name, mod
 	d.guards, d.handle.file.group.deferred = c.listLocksLocked(), d
 	d.addNameLocked()
 	t.deferredCount.Add(1)
+	saved := &d.handle.file.journalState
+	saved.loss, saved.writerHandleID = lossOfWrites, d.handle.id
+	d.handle.file.saveRecordLocked()
 	return nil
 }
 
@@ -180,6 +183,9 @@ func (f *File) commitDeferred(ctx context.Context) error {
 	}
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
+	if f.openState != nil && f.hasLostWrites {
+		return errWritesLost
+	}
 	return f.group.discardCause
 }
 

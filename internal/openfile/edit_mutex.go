@@ -19,6 +19,8 @@ type editMutex struct {
 	isShared       bool
 	sharingStarted chan struct{}
 	readers        sync.WaitGroup
+	// beforeUnlock, if not nil, is called by each holder.
+	beforeUnlock func()
 }
 
 func (m *editMutex) Lock() {
@@ -45,6 +47,9 @@ func (m *editMutex) TryLock() bool {
 }
 
 func (m *editMutex) Unlock() {
+	if m.beforeUnlock != nil {
+		m.beforeUnlock()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.queue = append(m.queue[:0], m.queue[1:]...); len(m.queue) > 0 {

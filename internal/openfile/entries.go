@@ -411,8 +411,10 @@ func (c entryChange) removeName(rule namespace.SaveRule, run func() (namespace.O
 				continue
 			}
 			file.state.IsUnlinked = true
+			file.saveRecordLocked()
 			for _, handle := range file.handles {
 				handle.isDiscarding = c.actsForLocked(handle.opener, handle.credentials.UID, rule)
+				handle.saveCounterLocked()
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -41,8 +42,9 @@ type heldLock struct {
 	locked, exclusive rangeSet
 	// content is the version that the owner locked or saved last, and refreshed the exclusive ranges that it had then.
 	// They need only editMu.
-	content   version.Content
-	refreshed rangeSet
+	content         version.Content
+	contentSequence uint64
+	refreshed       rangeSet
 	// guardedFiles were written under the lock, in this order. isOfDescription reports that a close has shown the
 	// locks to be those of an open file description. They need only Table.mu.
 	guardedFiles    []*File
@@ -60,6 +62,11 @@ type heldLock struct {
 	hasSQLiteJournal bool
 	// hasFailedWALSave is set, under Table.mu alone, by failWALConnections.
 	hasFailedWALSave atomic.Bool
+	// hasLostWrites is set, under Table.mu alone, if an earlier process has ended with writes that the lock guards.
+	hasLostWrites bool
+	// isRecordCurrent is cleared, under editMu, by each call that locks, unlocks or saves the file.
+	isRecordCurrent bool
+	record          journal.Record
 }
 
 // guardsChildren is false for shared record locks, with which the holder's children share no unsaved writes or bases.
@@ -147,6 +154,7 @@ func (l *heldLock) addHolderLocked(holder *process) {
 	if !slices.Contains(holder.locks, l) {
 		holder.locks, l.holders = append(holder.locks, l), append(l.holders, holder)
 		holder.logLocksLocked(l.identity)
+		l.handle.file.table.recordWriterLocked(holder)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -70,6 +71,7 @@ type File struct {
 	kernelSetIDBits           uint32
 	// isReserved marks a File that was made for one thread's open or rename.
 	isReserved bool
+	record     journal.Record
 
 	// openState is nil while the File has no handle.
 	*openState
@@ -112,6 +114,10 @@ type openState struct {
 	kernelSize                        kernelSize
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
+	journalState journalState
+	// hasLostWrites reports that an earlier process has ended with the view, and isUnreadable that state has no version either.
+	// They do not change.
+	hasLostWrites, isUnreadable bool
 
 	// These are guarded by editMu.
 	editor     *version.FileEditor // has the view, unless that is viewClean
@@ -177,8 +183,11 @@ func (f *File) getStateNear(ctx context.Context, known tree.Node) (state State, 
 		state.ChecksEachRead = f.overtaken.isPending() ||
 			(f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })
 	}
+	isUnreadable := isOpen && f.isUnreadable
 	f.table.mu.Unlock()
-	if isOpen {
+	if isUnreadable {
+		return state, true, errWritesLost
+	} else if isOpen {
 		return state, true, nil
 	}
 	if known.Exists() && known.Pointer.Version == node.Pointer.Version {
@@ -223,6 +232,10 @@ func (f *File) hasHandle(matches func(*Handle) bool) bool {
 }
 
 func (f *File) setVersionLocked(node tree.Node) {
+	if f.openState != nil && node.Root.ContentSequence != f.contentSequence {
+		f.journalState.hasMoved = true
+	}
+	defer f.saveRecordLocked()
 	f.pointer, f.sequence, f.contentSequence = node.Pointer, node.Root.Sequence, node.Root.ContentSequence
 	if f.openState != nil {
 		if f.state.Node = node; node.Pointer.Index > f.state.RemovalIndex {

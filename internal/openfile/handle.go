@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -74,6 +75,10 @@ type Handle struct {
 	hasReachedEnd atomic.Bool
 
 	// These are guarded by Table.mu.
+	// id and requestID are the arguments of Register, and zero while the handle has no record.
+	id, requestID uint64
+	savedSummary  *handleSummary
+	record        journal.Record
 	// released is made on demand, and closed once isReleased is set.
 	released   chan struct{}
 	isReleased bool
@@ -89,7 +94,8 @@ type Handle struct {
 	// isDiscarding reports that the opener's own user has removed the file, so that writes are never saved.
 	isDiscarding bool
 	// reload is set while the opener reads a version that is newer than its base.
-	reload *reload
+	reload       *reload
+	reloadRecord journal.Record
 
 	// These are guarded by editMu.
 	// base is the content that a save through the handle replaces.
@@ -271,6 +277,8 @@ func (h *Handle) remove() {
 	}
 	t.mu.Lock()
 	delete(h.opener.readWriteHandles, h)
+	t.Journal.Delete(&h.record)
+	t.Journal.Delete(&h.reloadRecord)
 	if h.isReleased = true; h.released != nil {
 		close(h.released)
 	}
@@ -283,6 +291,8 @@ func (h *Handle) remove() {
 	if f.openState = nil; isCacheOutdated {
 		f.cache = cacheOutdated
 	}
+	f.saveRecordLocked()
+	t.Journal.SetCounter(&f.record, uint64(f.cache))
 	delete(t.polledFiles, f)
 	delete(t.abandonedGuards, f)
 	f.removeIfUnusedLocked()

@@ -134,7 +134,7 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 		held = &heldLock{owner: owner, identity: f.GetIdentity(), locker: r.locker, session: session}
 		f.group.locks[owner] = held
 	}
-	held.handle, held.wasLost = h, held.session != session
+	held.handle, held.wasLost, held.isRecordCurrent = h, held.session != session, false
 	held.isWALConnection = held.isWALConnection || r.lock.ExcludesOtherCaches
 	start, end := getRange(r.lock)
 	if held.locked.add(start, end); r.lock.Type == filelock.Exclusive {

@@ -78,7 +78,10 @@ func (t *Table) AddReservedFile(node tree.Node) (*File, State) {
 
 func (t *Table) getGroupLocked(identity id.Identity) *fileGroup {
 	if t.groups[identity] == nil {
-		t.groups[identity] = &fileGroup{identity: identity}
+		added := &fileGroup{identity: identity}
+		if t.groups[identity] = added; t.Journal != nil {
+			added.editMu.beforeUnlock = func() { t.saveRecords(added) }
+		}
 	}
 	return t.groups[identity]
 }
@@ -90,7 +93,9 @@ func (f *File) ReplaceKernelOwner(uid, gid uint32) (hasChanged bool) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	previous := f.kernelOwner
-	f.kernelOwner = fileOwner{uid, gid}
+	if f.kernelOwner = (fileOwner{uid, gid}); previous != f.kernelOwner {
+		f.saveRecordLocked()
+	}
 	return previous != f.kernelOwner
 }
 
@@ -99,7 +104,9 @@ func (f *File) ReplaceKernelMode(mode uint32) (hasChanged bool) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	previous := f.kernelSetIDBits
-	f.kernelSetIDBits = getSetIDBits(mode)
+	if f.kernelSetIDBits = getSetIDBits(mode); previous != f.kernelSetIDBits {
+		f.saveRecordLocked()
+	}
 	return previous != f.kernelSetIDBits
 }
 
@@ -108,6 +115,7 @@ func (f *File) ForgetKernelMode() {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	f.kernelSetIDBits = math.MaxUint32
+	f.saveRecordLocked()
 }
 
 // getSetIDBits leaves out the set-group-ID bit of a file that its group cannot execute, as fs.protected_hardlinks does.
@@ -154,7 +162,7 @@ func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) 
 	var clean *File
 	for _, file := range slices.Backward(g.files) {
 		switch {
-		case file.isReserved, file.openState != nil && file.isIsolated:
+		case file.isReserved, file.openState != nil && (file.isIsolated || file.hasLostWrites):
 		case file.openState == nil:
 			// The oldest inode has the watches and bind mounts.
 			if (selected == nil || file.ID < selected.ID) && file.canShowLocked(node) {
@@ -196,8 +204,8 @@ func (t *Table) addFileLocked(group *fileGroup, node tree.Node) *File {
 	t.lastFileID++
 	file := &File{ID: fileIDBit | t.lastFileID, table: t, group: group, kernelOwner: fileOwner{node.Root.UID, node.Root.GID}}
 	file.kernelSetIDBits = getSetIDBits(node.Root.Mode)
-	file.setVersionLocked(node)
 	file.chooseInodeNumberLocked()
+	file.setVersionLocked(node)
 	group.files = append(group.files, file)
 	return file
 }
@@ -210,8 +218,8 @@ func (f *File) advanceLocked(node tree.Node) bool {
 	if f.openState != nil || node.Root.Sequence <= f.sequence {
 		return false
 	}
-	f.setVersionLocked(node)
 	f.chooseInodeNumberLocked()
+	f.setVersionLocked(node)
 	f.cache = cacheOutdated
 	return true
 }
@@ -308,6 +316,7 @@ func (f *File) removeIfUnusedLocked() {
 	if f.referenceCount > 0 || f.openState != nil {
 		return
 	}
+	f.table.Journal.Delete(&f.record)
 	if f.group.files = deleteValue(f.group.files, f); len(f.group.files) == 0 {
 		delete(f.table.groups, f.GetIdentity())
 	}

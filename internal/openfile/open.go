@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -33,6 +34,7 @@ type openRetry struct {
 	needsOwnFile, hasLookedUp bool
 	// reserved is the File that the lookups return with needsOwnFile.
 	reserved *File
+	record   journal.Record
 }
 
 // RecordRepeatedOpen notes that the kernel is about to make its second and last attempt at the thread's open.
@@ -43,13 +45,16 @@ func (t *Table) RecordRepeatedOpen(threadID uint32, truncates bool) {
 }
 
 func (t *Table) recordRetryLocked(threadID uint32, needsOwnFile bool) {
-	t.retries[threadID] = &openRetry{expiry: time.Now().Add(retryLifetime), needsOwnFile: needsOwnFile}
+	retry := &openRetry{expiry: time.Now().Add(retryLifetime), needsOwnFile: needsOwnFile}
+	t.deleteRetryLocked(threadID)
+	t.retries[threadID] = retry
+	t.Journal.Save(&retry.record, journal.KindOpenRetry, 0, func(c *journal.Codec) { retry.codeRecord(c, &threadID) })
 }
 
 func (t *Table) findRetryLocked(threadID uint32) *openRetry {
 	retry := t.retries[threadID]
 	if retry != nil && time.Now().After(retry.expiry) {
-		delete(t.retries, threadID)
+		t.deleteRetryLocked(threadID)
 		return nil
 	}
 	return retry
@@ -87,6 +92,7 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	t.mu.Lock()
 	if o.retry = t.findRetryLocked(caller.ThreadID); o.retry != nil {
 		delete(t.retries, caller.ThreadID)
+		defer t.Journal.Delete(&o.retry.record) // The next process may have to repeat this attempt.
 		o.mayKeepVersion = o.retry.hasLookedUp
 	}
 	o.initialBase = o.opener.bases.get(name)
@@ -262,6 +268,12 @@ func (o *opening) attachHandle(ctx context.Context) (cache cacheState, isOnlyHan
 func (f *File) startOpenStateLocked(node tree.Node) {
 	opened := &openState{state: NewState(node), kernelSize: kernelSize{confirmed: node.Root.Content.Size}}
 	opened.state.InodeNumber = f.inodeNumber
+	f.openState = opened
+	f.pinVersionLocked()
+}
+
+func (f *File) pinVersionLocked() {
+	opened := f.openState
 	opened.unpin = f.table.Namespace.PinOpenVersion(&namespace.OpenVersion{
 		GetVersion: func() id.Version {
 			f.table.mu.Lock()
@@ -270,7 +282,6 @@ func (f *File) startOpenStateLocked(node tree.Node) {
 		},
 		RestampBlocks: func(ctx context.Context, epoch id.Epoch) error { return opened.restampBlocks(ctx, f.group, epoch) },
 	})
-	f.openState = opened
 }
 
 // mayShareLocked reports whether the open may join the handles of the File.
@@ -278,6 +289,8 @@ func (o *opening) mayShareLocked() bool {
 	f := o.file
 	if len(f.handles) == 0 {
 		return true
+	} else if f.hasLostWrites {
+		return false
 	}
 	onlyAppends := o.intent.Appends && !o.intent.Reads && !o.intent.Truncates
 	if o.current.Exists() && !f.representsLocked(o.current) && !o.mayKeepVersion && !onlyAppends {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 )
 
 const (
@@ -41,6 +42,9 @@ type process struct {
 	lastSavedNames  map[id.Identity]string
 	lastRefusedMove refusedMove
 	lastReload      completedReload
+	// record tells the keeper that a close by the process may save a write or end a lock.
+	record   journal.Record
+	isWriter bool
 }
 
 type processTable struct {
@@ -100,7 +104,9 @@ func (t *Table) findProcess(caller Caller, needsAncestors bool) *process {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	found.bases.owner.uid = caller.Credentials.UID
+	if found.bases.owner.uid = caller.Credentials.UID; needsAncestors {
+		t.recordWriterLocked(found)
+	}
 	for child, depth := found, 0; needsAncestors && !child.hasAncestors && child.parentID != 0 && depth < maxAncestors; depth++ {
 		parentID := child.parentID
 		t.mu.Unlock()
@@ -153,6 +159,9 @@ func (t *Table) loadProcess(processID uint32) *process {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if known = t.processes.byID[processID]; known == nil || known.startTime != startTime {
+		if known != nil {
+			t.Journal.Delete(&known.record)
+		}
 		known = t.processes.add(processID, parentID, startTime)
 	}
 	known.parentID, known.checkTime = parentID, now
@@ -184,7 +193,9 @@ func (t *Table) sweepProcesses() {
 	for goroutine.Sleep(t.lifetime, sweepInterval) {
 		t.mu.Lock()
 		exited := slices.Collect(maps.Values(t.processes.byID))
-		maps.DeleteFunc(t.retries, func(_ uint32, retry *openRetry) bool { return time.Now().After(retry.expiry) })
+		for threadID := range t.retries {
+			t.findRetryLocked(threadID) // It removes one that has expired.
+		}
 		t.mu.Unlock()
 		exited = slices.DeleteFunc(exited, func(candidate *process) bool {
 			_, startTime, err := t.System.ReadProcess(candidate.id)
@@ -195,6 +206,7 @@ func (t *Table) sweepProcesses() {
 			if t.processes.byID[gone.id] == gone {
 				delete(t.processes.byID, gone.id)
 			}
+			t.Journal.Delete(&gone.record)
 			gone.bases, gone.lastSavedNames = baseTable{owner: logOwner{uid: gone.bases.owner.uid}}, nil
 		}
 		t.processes.log.compact(t.processes.listTables())

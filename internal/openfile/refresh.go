@@ -212,13 +212,15 @@ func (r *LockRequest) advanceBases(ctx context.Context) error {
 	for _, other := range f.handles {
 		if other == h || other.opener == r.locker {
 			other.base, other.hasLostVersion = current, false
+			other.saveCounterLocked()
 			if other.ownVersion.Exists() {
 				other.ownVersion = node
 			}
 		}
 	}
 	if held := f.group.locks[getOwner(r.lock)]; held != nil {
-		held.content, held.refreshed = node.Root.Content, slices.Clone(held.exclusive)
+		held.content, held.contentSequence, held.refreshed = node.Root.Content, node.Root.ContentSequence, slices.Clone(held.exclusive)
+		held.isRecordCurrent = false
 	}
 	r.recordLockedReadLocked(node)
 	return nil
@@ -309,6 +311,7 @@ func (f *File) failReaders(mover *process, matchesLocked func(*Handle) bool) {
 	for _, handle := range f.handles {
 		if !mover.isOrDescendsFrom(handle.opener) && matchesLocked(handle) {
 			handle.hasLostVersion = true
+			handle.saveCounterLocked()
 		}
 	}
 }

@@ -113,6 +113,7 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 		}
 		h.reload, r.mustDropPages = locked, true
 	}
+	h.saveReloadLocked()
 	// A descriptor that cannot write may have been opened only for its lock, by a process that has read no version.
 	next.isAssumed = known.isAssumed
 	next.isUnread = next.isUnconfirmed && h.isReadWrite() && !known.isAssumed && len(h.reload.read) == 0 &&
@@ -145,6 +146,7 @@ func (f *File) expectExtensionReads(previous, next tree.Node) {
 			h.reload.node, h.reload.isExtension = next, true
 			h.reload.read.remove(previous.Root.Content.Size, endOfFile)
 		}
+		h.saveReloadLocked()
 	}
 }
 
@@ -186,6 +188,7 @@ func (h *Handle) recordRead(offset, length int64) {
 		}
 		if other == h || (other.reload.isLocked && other.credentials.UID == h.credentials.UID && other.holdsLockLocked()) {
 			other.advanceReloadLocked(offset, offset+length)
+			other.saveReloadLocked()
 		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -36,7 +37,7 @@ type Kernel interface {
 	InvalidatePages(fileID uint64, offset int64)
 	// ResetPages drops all pages of a File that nobody can read, and raises the kernel's size to at least size.
 	ResetPages(fileID uint64, size int64)
-	// StorePages puts data into the pages, and raises the kernel's size to its end.
+	// StorePages puts data into the pages, and raises the kernel's size to its end. No page may be locked, unless data is one byte.
 	StorePages(fileID uint64, offset int64, data []byte)
 	// ConfirmSize makes the kernel take over the size of the Files with inodeNumber that the locking thread has open, and reports
 	// whether it has. The caller holds no lock.
@@ -98,7 +99,9 @@ type Config struct {
 	BaseLogPath, BootID string
 	// SpoolDirectory, if not empty, is where failed saves outlive a restart of the peer until they are listed as conflicts.
 	SpoolDirectory string
-	Logger         *slog.Logger
+	// Journal, if not nil, lets the open files outlive this process. Resume must then be the first call.
+	Journal *journal.Journal
+	Logger  *slog.Logger
 }
 
 // Caller is the thread that makes a call. Its IDs are zero if they are unknown.

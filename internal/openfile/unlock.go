@@ -68,7 +68,7 @@ func (t *Table) saveGuardedWrites(ctx context.Context, caller Caller, held *held
 	t.mu.Lock()
 	held.writtenSinceClose, held.releaserID = nil, caller.ThreadID
 	t.mu.Unlock()
-	return t.saveGuardedFiles(ctx, held, released)
+	return cmp.Or(t.saveGuardedFiles(ctx, held, released), t.takeLostWritesError(held))
 }
 
 // saveGuardedFiles is saveGuardedWrites for a release, which arrives after its close has returned. It skips the files that
@@ -194,7 +194,7 @@ func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOw
 		t.mu.Unlock()
 	}
 	if own := h.file.findLock(lockOwner{id: lockOwnerID}); own != nil {
-		return h.finishGuardedWrites(ctx, caller, own)
+		return cmp.Or(h.finishGuardedWrites(ctx, caller, own), t.takeLostWritesError(own))
 	}
 	return nil
 }
@@ -252,7 +252,7 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 	err = cmp.Or(h.failure, guardedErr, err, t.releaseLock(ctx, f.GetIdentity(), lock))
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if held.isLost() {
+	if held.isRecordCurrent = false; held.isLost() {
 		return cmp.Or(err, filelock.ErrSessionLost) // The record stays, and fences its holders until they close the file.
 	}
 	if held.exclusive.remove(start, end); len(held.exclusive) == 0 {
@@ -286,6 +286,7 @@ func (f *File) endLock(ctx context.Context, held *heldLock) error {
 func (f *File) removeLockLocked(held *heldLock) {
 	held.wasLost, held.isEnded = held.isLost(), true
 	delete(f.group.locks, held.owner)
+	f.table.Journal.Delete(&held.record)
 	f.table.inheritedLocks = deleteValue(f.table.inheritedLocks, held)
 	for _, holder := range held.holders {
 		holder.locks = deleteValue(holder.locks, held)

@@ -23,25 +23,28 @@ type Manager struct {
 	template treefs.Config
 
 	// mu serializes mounting and unmounting.
-	mu       sync.Mutex
-	served   map[*pinned.View]servedMount
+	mu sync.Mutex
+	// served has each mount until its last open file is closed, which may be after it was unmounted.
+	served   map[*pinned.View]pinned.Owner
 	isClosed bool
 }
 
-// servedMount lasts until its last open file is closed, which may be after it was unmounted.
-type servedMount struct {
-	deviceMinor int
-	ownerUID    uint32
-}
-
-// Start returns a Manager whose mounts use template, apart from its Directory. It restores the pinned
-// mounts that the peer's previous process left behind.
-func Start(template treefs.Config) (*Manager, error) {
-	m := &Manager{template: template, served: make(map[*pinned.View]servedMount)}
+// Start returns a Manager whose mounts use template, apart from its Directory. It takes over the resumed pinned
+// mounts, and replaces the dead ones that the peer's previous process left behind.
+func Start(template treefs.Config, resumed map[*pinned.View]pinned.Owner) (*Manager, error) {
+	m := &Manager{template: template, served: make(map[*pinned.View]pinned.Owner)}
 	stacks, err := listStacks(template.SocketPath)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	resumedMinors := map[int]bool{}
+	for view, owner := range resumed {
+		resumedMinors[owner.DeviceMinor] = true
+		m.addLocked(view, owner, template.Namespace.PinIndex(view.GetIndex()))
+	}
 	for directory, dead := range stacks {
+		if resumedMinors[dead.getTop().Minor] {
+			continue
+		}
 		if err := m.restoreLocked(dead); err != nil {
 			template.Logger.Warn("restoring a pinned mount failed", "directory", directory, "error", err)
 		}
@@ -78,7 +81,7 @@ func (m *Manager) Mount(directory string, index id.CommitIndex, callerUID uint32
 	defer m.mu.Unlock()
 	mountCount := 0
 	for _, served := range m.served {
-		if served.ownerUID == callerUID {
+		if served.UID == callerUID {
 			mountCount++
 		}
 	}
@@ -126,14 +129,22 @@ func (m *Manager) serveLocked(config pinned.Config, ownerUID uint32) error {
 	if err != nil {
 		return errors.Join(err, mount.Detach(config.Directory))
 	}
-	m.served[server] = servedMount{mounted.getTop().Minor, ownerUID}
+	owner := pinned.Owner{UID: ownerUID, DeviceMinor: mounted.getTop().Minor}
+	server.SaveOwner(owner)
+	m.addLocked(server, owner, func() {})
+	return nil
+}
+
+// addLocked calls release once the mount has ended.
+func (m *Manager) addLocked(server *pinned.View, owner pinned.Owner, release func()) {
+	m.served[server] = owner
 	go func() {
 		<-server.Done()
+		release()
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		delete(m.served, server)
 	}()
-	return nil
 }
 
 // Unmount removes the pinned mount at directory, for that directory's owner or root. Open files stay readable.
@@ -148,7 +159,7 @@ func (m *Manager) Unmount(directory string, callerUID uint32) error {
 		return mounted.detach()
 	}
 	for _, served := range m.served {
-		if served.deviceMinor == mounted.getTop().Minor && callerUID == served.ownerUID {
+		if served.DeviceMinor == mounted.getTop().Minor && callerUID == served.UID {
 			return mounted.detach()
 		}
 	}

@@ -57,6 +57,13 @@ func newPool(config Config) *pool {
 		func() float64 { return p.countViews(func(*view) bool { return true }) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_task_pins", Help: "Views that retain their tree for a running task."},
 		func() float64 { return p.countViews(func(v *view) bool { return v.pinnedIndex != 0 }) })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for resumed, owner := range config.ResumedViews { // Like a staged view, each ends with its mounts and takes no further task.
+		v := &view{View: resumed, uid: owner.UID, isStaged: true, isInUse: true, tasks: []*task{{writePaths: owner.WritePaths}}}
+		v.updatePin(p.template.Namespace.PinIndex)
+		p.addViewLocked(v)
+	}
 	return p
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/mount/pinned"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/taskview/launch"
 	"github.com/pumalo/pumalo/internal/taskview/launcher"
@@ -34,7 +35,9 @@ type Config struct {
 	Mount treefs.Config
 	// DataDirectory is on the file system that stores the launcher.
 	DataDirectory string
-	Metrics       prometheus.Registerer
+	// ResumedViews are those of the tasks that an earlier process has started.
+	ResumedViews map[*pinned.View]pinned.Owner
+	Metrics      prometheus.Registerer
 }
 
 // Server answers on a peer's task socket.

@@ -283,6 +283,7 @@ func (s *start) addTaskLocked(v *view, caller *unix.Ucred, t *task) (reply launc
 			return unpin
 		})
 	}
+	v.SaveOwner(pinned.Owner{UID: v.uid, WritePaths: v.listWritePaths()})
 	s.starts.WithLabelValues(s.outcome).Inc()
 	return reply, nil
 }

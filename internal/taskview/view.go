@@ -112,12 +112,16 @@ func (v *view) recordFileCheck(checkTime time.Time) {
 }
 
 func (p *pool) checkPermissions(ctx context.Context, v *view, includesFiles bool) error {
-	return v.CheckPermissions(ctx, includesFiles, func() (writePaths []string) {
+	return v.CheckPermissions(ctx, includesFiles, func() []string {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		for _, t := range v.tasks {
-			writePaths = append(writePaths, t.writePaths...)
-		}
-		return writePaths
+		return v.listWritePaths()
 	})
+}
+
+func (v *view) listWritePaths() (writePaths []string) {
+	for _, t := range v.tasks {
+		writePaths = append(writePaths, t.writePaths...)
+	}
+	return writePaths
 }

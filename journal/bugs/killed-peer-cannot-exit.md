@@ -7,8 +7,8 @@
 
 A thread that drops pages waits uninterruptibly for their READ, and keeps the FUSE connection open, so that READ is never answered.
 
-A root peer has a child process abort the connection. That does not help an ordinary user's peer, or one whose whole control group is killed; `umount -f` ends it.
-Any process that sends the notification holds the connection, so a helper would hang instead.
+The [keeper](../keeper.md) sends those notifications, so a killed peer exits, whoever runs it. If the keeper is killed too, as with its whole control group, it hangs instead; `umount -f` ends it.
+Any process that sends the notification holds the connection.
 
 **Dropped attempts.** A child that kept the descriptor and answered the open requests ended the hang without `umount -f`, but not when it was killed too.
 A thread with a descriptor table of its own and a cloned FUSE descriptor sent the notification, so that the death of the other threads ended every request that they had read. The test then passed 5 of 5 times.

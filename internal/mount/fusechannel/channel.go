@@ -18,6 +18,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/keeper"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 )
 
 // MaxTransferBytes is the largest READ or WRITE.
@@ -49,6 +52,15 @@ type Channel struct {
 	follower           follower
 	spinner            spinner
 	watchdog           watchdog
+	gate               gate
+
+	// Journal has the state of the connection. It is nil without a keeper.
+	Journal *journal.Journal
+	keeper  *keeper.Client
+	// kept is nil until the keeper has the connection.
+	kept atomic.Pointer[keeper.Connection]
+	// freeSlots are those of readers that have ended. readerMutex guards them.
+	freeSlots []journal.Buffer
 }
 
 // New returns a Channel for fileSystem, whose Init and OnUnmount it never calls. Of the options that concern
@@ -63,12 +75,12 @@ func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
 // Mount mounts the file system at directory, and serves it until it is unmounted. It may be called once.
 func (c *Channel) Mount(directory string) (err error) {
 	if err := c.watchdog.open(); err != nil {
-		return fmt.Errorf("mount %q: %w", directory, err)
+		return fmt.Errorf("mount %q: %w", directory, errors.Join(err, c.Journal.Close()))
 	}
 	if c.device, err = mountDevice(directory, &c.options); err != nil {
-		return errors.Join(fmt.Errorf("mount %q: %w", directory, err), c.watchdog.timer.Close())
+		return errors.Join(fmt.Errorf("mount %q: %w", directory, err), c.watchdog.timer.Close(), c.Journal.Close())
 	}
-	err = os.NewSyscallError("fcntl", unix.SetNonblock(c.device, true))
+	err = cmp.Or(os.NewSyscallError("fcntl", unix.SetNonblock(c.device, true)), c.addToKeeper())
 	c.EnsureReader()
 	go c.runWatchdog()
 	if err := cmp.Or(err, c.disablePollRequests(directory)); err != nil {
@@ -85,6 +97,9 @@ func (c *Channel) closeDevice() {
 	defer c.deviceMutex.Unlock()
 	_ = errors.Join(unix.Close(c.device), c.watchdog.timer.Close()) // The connection has already ended.
 	c.device = -1
+	if kept := c.kept.Load(); kept != nil {
+		kept.Close()
+	}
 	close(c.stopped)
 }
 

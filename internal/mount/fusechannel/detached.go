@@ -14,13 +14,17 @@ import (
 // OpenMount are gone. It needs root, and may be called once, in place of Mount.
 func (c *Channel) MountDetached() (mount *os.File, err error) {
 	if err := c.watchdog.open(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, c.Journal.Close())
 	}
 	if c.device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0); err != nil {
-		return nil, errors.Join(&os.PathError{Op: "open", Path: "/dev/fuse", Err: err}, c.watchdog.timer.Close())
+		return nil, errors.Join(&os.PathError{Op: "open", Path: "/dev/fuse", Err: err}, c.watchdog.timer.Close(), c.Journal.Close())
 	}
-	if mount, err = c.OpenMount(); err != nil {
-		return nil, errors.Join(err, unix.Close(c.device), c.watchdog.timer.Close())
+	if mount, err = c.OpenMount(); err == nil {
+		err = c.addToKeeper()
+	}
+	if err != nil {
+		_ = mount.Close() // It may be nil.
+		return nil, errors.Join(err, unix.Close(c.device), c.watchdog.timer.Close(), c.Journal.Close())
 	}
 	c.EnsureReader()
 	go c.runWatchdog()

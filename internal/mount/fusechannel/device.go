@@ -21,8 +21,12 @@ const longWaitTimeout, minLongWaitProcessorCount = 100 * time.Millisecond, 4
 // Calls that cannot block bypass Go's scheduler. A reply wakes its caller, which on a busy machine takes the reader's core. Go
 // would take that for a blocked call, and wake two more threads (journal/cpu-per-request.md).
 
-func readDevice(device int, buffer []byte) (int, error) {
-	length, _, errno := syscall.RawSyscall(unix.SYS_READ, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+// readDevice fills first, and then second.
+func readDevice(device int, first, second []byte) (int, error) {
+	parts := [2]unix.Iovec{{Base: &first[0]}, {Base: &second[0]}}
+	parts[0].SetLen(len(first))
+	parts[1].SetLen(len(second))
+	length, _, errno := syscall.RawSyscall(unix.SYS_READV, uintptr(device), uintptr(unsafe.Pointer(&parts)), uintptr(len(parts)))
 	return int(length), toError(errno)
 }
 

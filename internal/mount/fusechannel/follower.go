@@ -200,6 +200,7 @@ func (r *reader) checkCallerCore(threadID uint32) {
 // writeReply sends the reply to the request with header, from the goroutine that has received it.
 func (c *Channel) writeReply(header *fuse.InHeader, parts []unix.Iovec) error {
 	f := &c.follower
+	c.gate.waitWhileFrozen()
 	// If another reader is available, this one has blocked and is about to end.
 	if f.pinnedRequestID.Load() != header.Unique || !f.needsIdlePolicy.Load() || c.availableCount.Load() != 0 {
 		return writeDevice(c.device, parts, isBriefReply(header))

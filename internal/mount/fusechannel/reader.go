@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 )
 
 // A reader is a goroutine that receives a request and runs its handler. Normally there is only one, because a second
@@ -21,7 +22,7 @@ import (
 
 const (
 	// smallMessageBytes fits a request with two names, and a reply with a symlink's target.
-	smallMessageBytes = 4096 + 512
+	smallMessageBytes = journal.RequestSlotSize
 	// maxInlineReadBytes is the largest READ that is not worth running beside the next request. It is the
 	// size of the kernel's readahead.
 	maxInlineReadBytes = 128 << 10
@@ -31,29 +32,6 @@ const (
 	backlogThreshold = 16
 	// deviceRetryInterval is the pause after an unexpected error from the device.
 	deviceRetryInterval = 100 * time.Millisecond
-)
-
-// Opcodes of include/uapi/linux/fuse.h, which go-fuse does not export.
-const (
-	opcodeLookup      = 1
-	opcodeForget      = 2
-	opcodeGetAttr     = 3
-	opcodeOpen        = 14
-	opcodeRead        = 15
-	opcodeWrite       = 16
-	opcodeRelease     = 18
-	opcodeFsync       = 20
-	opcodeGetXAttr    = 22
-	opcodeListXAttr   = 23
-	opcodeFlush       = 25
-	opcodeInit        = 26
-	opcodeReadDir     = 28
-	opcodeReleaseDir  = 29
-	opcodeInterrupt   = 36
-	opcodeDestroy     = 38
-	opcodeIoctl       = 39
-	opcodeBatchForget = 42
-	opcodeReadDirPlus = 44
 )
 
 type largeBuffer [MaxTransferBytes + smallMessageBytes]byte
@@ -68,7 +46,9 @@ var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 
 type reader struct {
 	*Channel
-	request, reply  [smallMessageBytes]byte
+	// slot receives the start of each request. Its counter is that of a journal.KindRequest.
+	slot            journal.Buffer
+	reply           [smallMessageBytes]byte
 	lastRequestTime time.Time
 	lastThreadID    uint32
 	backlogCount    int
@@ -99,23 +79,37 @@ func (c *Channel) startReaderIfNone() {
 	if c.availableCount.CompareAndSwap(0, 1) {
 		c.readerCount++
 		c.follower.recordNewReader()
-		go c.runReader()
+		go c.runReader(c.takeSlotLocked(), nil)
 	}
 }
 
-func (c *Channel) runReader() {
+func (c *Channel) takeSlotLocked() (slot journal.Buffer) {
+	if len(c.freeSlots) == 0 {
+		return c.Journal.AddBuffer(journal.KindRequest, smallMessageBytes)
+	}
+	slot, c.freeSlots = c.freeSlots[len(c.freeSlots)-1], c.freeSlots[:len(c.freeSlots)-1]
+	return slot
+}
+
+// runReader begins with inherited, a request in slot that an earlier process has received, unless that is nil.
+func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 	goroutine.GrowStack()
 	r := idleReaders.Get().(*reader)
-	r.Channel, r.backlogCount = c, 0
+	slot.Data = slot.Data[:smallMessageBytes]
+	r.Channel, r.slot, r.backlogCount = c, slot, 0
+	if inherited != nil {
+		r.dispatchRequest(inherited)
+	}
 	for isServing := true; isServing; {
 		isServing = r.serveRequest()
 	}
 	r.pin.release()
-	r.Channel = nil
+	r.Channel, r.slot = nil, journal.Buffer{}
 	idleReaders.Put(r)
 
 	c.readerMutex.Lock()
 	c.readerCount--
+	c.freeSlots = append(c.freeSlots, slot)
 	isLast := c.readerCount == 0
 	c.readerMutex.Unlock()
 	if isLast {
@@ -126,24 +120,38 @@ func (c *Channel) runReader() {
 // serveRequest receives and answers one request, or returns false if the reader must end.
 func (r *reader) serveRequest() bool {
 	buffer := largeBuffers.Get().(*largeBuffer)
-	request := buffer[:r.receiveRequest(buffer[:])]
-	if len(request) <= len(r.request) {
-		request = r.request[:copy(r.request[:], request)]
+	*r.slot.Counter = journal.RequestReceived
+	request := buffer[:r.receiveRequest(buffer[smallMessageBytes:])]
+	if len(request) <= smallMessageBytes {
+		request = r.slot.Data[:len(request)]
 		largeBuffers.Put(buffer)
 	} else {
+		copy(request, r.slot.Data)
 		defer largeBuffers.Put(buffer)
 	}
 	if len(request) == 0 {
 		return false
 	}
+	r.dispatchRequest(request)
+	return true
+}
+
+// dispatchRequest answers request, which counts in gate.activeCount.
+func (r *reader) dispatchRequest(request []byte) {
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if header.Opcode == opcodeInit {
 		// go-fuse stores the negotiated settings without a lock, so this reader stays available and no other starts meanwhile.
+		r.Journal.Save(new(journal.Record), journal.KindInit, 0, func(c *journal.Codec) { c.CodeBytes(&request) })
 		r.runHandler(header, request, r.reply[:])
-		return true
+		r.gate.activeCount.Add(-1)
+		return
 	}
 	r.availableCount.Add(-1)
 	defer r.availableCount.Add(1)
+	if counter := r.admitRequest(header); counter != nil {
+		defer counter.Add(-1)
+	}
+	*r.slot.Counter = journal.RequestStarted
 	r.lastRequestTime = time.Now()
 	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
 		r.watchdog.postpone(r.lastRequestTime)
@@ -173,7 +181,6 @@ func (r *reader) serveRequest() bool {
 	default:
 		r.runHandler(header, request, r.reply[:])
 	}
-	return true
 }
 
 // delaysOtherCallers reports a request whose handler takes much longer than a lookup's. A lone writer delays nobody.
@@ -205,16 +212,21 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 		r.logReplyError(header.Opcode, r.writeMessage(fuse.OutHeader{Unique: header.Unique, Status: -int32(status)}))
 	case length > 0 && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != -int32(statusReplied):
 		if header.Opcode == opcodeInit {
-			r.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
+			r.recordCapabilities(reply)
 		}
 		r.logReplyError(header.Opcode, r.writeReply(header, appendVector(make([]unix.Iovec, 0, 1), reply[:length])))
 	}
 }
 
-// receiveRequest returns the length of the next request, or zero if the reader must end.
-func (r *reader) receiveRequest(buffer []byte) int {
+func (c *Channel) recordCapabilities(initReply []byte) {
+	c.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&initReply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
+}
+
+// receiveRequest returns the length of the next request, or zero if the reader must end. What exceeds the slot is in remainder.
+func (r *reader) receiveRequest(remainder []byte) int {
+	readOnce := func() (int, error) { return r.readUnlessFrozen(remainder) }
 	for {
-		length, err := readDevice(r.device, buffer)
+		length, err := readOnce()
 		if errors.Is(err, unix.EAGAIN) {
 			r.backlogCount = 0
 			switch {
@@ -222,9 +234,9 @@ func (r *reader) receiveRequest(buffer []byte) int {
 				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, time.Now())
 			case r.isLargeReadBlocked.Load(): // Its caller waits for the network, so spinning does not pay.
 			case r.availableCount.Load() == 1:
-				length, err = r.spinner.read(r.device, buffer)
+				length, err = r.spinner.read(readOnce)
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.
-				length, err = readRepeatedly(r.device, buffer, surplusSpinTime)
+				length, err = readRepeatedly(readOnce, surplusSpinTime)
 			}
 		}
 		switch {

@@ -2,6 +2,8 @@ package fusechannel
 
 import (
 	"errors"
+	"runtime"
+	"slices"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,6 +20,9 @@ func getBytes[T any](value *T) []byte {
 
 // writeMessage sends header, whose length it sets, and parts in one system call.
 func (c *Channel) writeMessage(header fuse.OutHeader, parts ...[]byte) error {
+	if header.Unique != 0 {
+		c.gate.waitWhileFrozen()
+	}
 	parts = append([][]byte{getBytes(&header)}, parts...)
 	for _, part := range parts {
 		header.Length += uint32(len(part))
@@ -62,6 +67,9 @@ func (r adapter) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []by
 	if !status.Ok() {
 		return nil, status
 	}
+	if r.channel.Journal != nil {
+		touchPages(parts)
+	}
 	reply := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})) + uint32(result.Size()), Unique: input.Unique}
 	message := appendVector(appendVector(make([]unix.Iovec, 0, 1+len(parts)), getBytes(&reply)), parts...)
 	r.channel.logReplyError(input.Opcode, r.channel.writeReply(&input.InHeader, message))
@@ -74,18 +82,38 @@ func (c *Channel) sendNotification(code int32, parts ...[]byte) fuse.Status {
 	return fuse.ToStatus(c.writeMessage(fuse.OutHeader{Status: -code}, parts...))
 }
 
+// sendBlockingNotification is for one that can wait for other requests. The keeper sends it, so that this process can end meanwhile.
+func (c *Channel) sendBlockingNotification(code int32, parts ...[]byte) fuse.Status {
+	if kept := c.kept.Load(); kept != nil {
+		payload := slices.Concat(parts...)
+		header := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})) + uint32(len(payload)), Status: -code}
+		if errno, isSent := kept.SendNotification(slices.Concat(getBytes(&header), payload)); isSent {
+			return fuse.Status(errno)
+		}
+	}
+	return c.sendNotification(code, parts...)
+}
+
+// ResetInode is InodeNotify for all pages of an inode that has no open file, so that none can be locked.
+func (c *Channel) ResetInode(nodeID uint64) fuse.Status {
+	c.EnsureReader()
+	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID}))
+}
+
 // InodeNotify drops the kernel's attributes of an inode, and its pages from offset on unless offset is negative.
 // A length of zero means all of them.
 func (c *Channel) InodeNotify(nodeID uint64, offset, length int64) fuse.Status {
-	if offset >= 0 {
-		c.EnsureReader() // A page stays locked until its READ or WRITE is answered.
+	notification := getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length})
+	if offset < 0 {
+		return c.sendNotification(fuse.NOTIFY_INVAL_INODE, notification)
 	}
-	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
+	c.EnsureReader() // A page stays locked until its READ or WRITE is answered.
+	return c.sendBlockingNotification(fuse.NOTIFY_INVAL_INODE, notification)
 }
 
 // EntryNotify drops the kernel's entry of name in a directory. It waits for the lookups in that directory.
 func (c *Channel) EntryNotify(parentID uint64, name string) fuse.Status {
-	return c.sendNotification(fuse.NOTIFY_INVAL_ENTRY, getBytes(&fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}), append([]byte(name), 0))
+	return c.sendBlockingNotification(fuse.NOTIFY_INVAL_ENTRY, getBytes(&fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}), append([]byte(name), 0))
 }
 
 // PruneNotify makes the kernel forget those of the inodes that are not in use, with their pages. It fails before Linux 6.18.
@@ -94,7 +122,24 @@ func (c *Channel) PruneNotify(nodeIDs []uint64) fuse.Status {
 	return c.sendNotification(fuse.NOTIFY_PRUNE, getBytes(&fuse.NotifyPruneOut{Count: uint32(len(nodeIDs))}), list)
 }
 
-// InodeNotifyStoreCache copies data, of at most MaxTransferBytes, into the kernel's pages of an inode.
+// InodeNotifyStoreCache copies data, of at most MaxTransferBytes, into the kernel's pages of an inode. None of them may be locked.
 func (c *Channel) InodeNotifyStoreCache(nodeID uint64, offset int64, data []byte) fuse.Status {
 	return c.sendNotification(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(offset), Size: uint32(len(data))}), data)
+}
+
+// StoreLastByte is InodeNotifyStoreCache for the last byte of a file of size bytes, whose page may be locked.
+func (c *Channel) StoreLastByte(nodeID uint64, size int64, value byte) fuse.Status {
+	return c.sendBlockingNotification(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(size - 1), Size: 1}), []byte{value})
+}
+
+// touchPages makes the pages of a reply resident. If this process is killed while the kernel faults on one, the READ fails.
+func touchPages(parts [][]byte) {
+	const minPageSize = 4096
+	var sum byte
+	for _, part := range parts {
+		for offset := 0; offset < len(part)+minPageSize-1 && len(part) > 0; offset += minPageSize {
+			sum += part[min(offset, len(part)-1)]
+		}
+	}
+	runtime.KeepAlive(sum)
 }

@@ -28,12 +28,12 @@ type spinner struct {
 }
 
 // read returns EAGAIN if no request arrived in time, or if spinning is not worthwhile.
-func (s *spinner) read(device int, buffer []byte) (int, error) {
+func (s *spinner) read(readOnce func() (int, error)) (int, error) {
 	credit := s.credit.Load()
 	if credit == 0 && s.skippedCount.Add(1)%probeInterval != 0 || !hasIdleCore() {
 		return 0, unix.EAGAIN
 	}
-	length, err := readRepeatedly(device, buffer, maxSpinTime)
+	length, err := readRepeatedly(readOnce, maxSpinTime)
 	if err == nil {
 		s.credit.Store(min(credit+1, maxSpinCredit))
 	} else {
@@ -43,9 +43,9 @@ func (s *spinner) read(device int, buffer []byte) (int, error) {
 }
 
 // readRepeatedly reads a non-blocking device until it has data or timeout has passed.
-func readRepeatedly(device int, buffer []byte, timeout time.Duration) (int, error) {
+func readRepeatedly(readOnce func() (int, error), timeout time.Duration) (int, error) {
 	for start := time.Now(); time.Since(start) < timeout; {
-		if length, err := readDevice(device, buffer); !errors.Is(err, unix.EAGAIN) {
+		if length, err := readOnce(); !errors.Is(err, unix.EAGAIN) {
 			return length, err
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The caller is often queued on this core although others are idle.

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -46,6 +47,8 @@ type Inode[State any] struct {
 	entries     []Entry[State]             // the most recently used is last
 	children    map[string][]*Inode[State] // the inverse of entries
 	content     PastContent
+	journal     *journal.Journal
+	record      journal.Record
 }
 
 // IsFile reports whether the inode is a stored node other than a directory.
@@ -98,6 +101,11 @@ func (e Entry[State]) GetInodesLocked() []*Inode[State] { return e.Parent.childr
 
 // LinkLocked makes the entry the most recent name of child. It must not be one of its names already.
 func (e Entry[State]) LinkLocked(child *Inode[State]) {
+	e.linkLocked(child)
+	child.SaveRecordLocked()
+}
+
+func (e Entry[State]) linkLocked(child *Inode[State]) {
 	if e.Parent.children == nil {
 		e.Parent.children = make(map[string][]*Inode[State])
 	}

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 )
 
 // Table has every inode that the kernel knows. Its lock also guards the parts of an inode's State that say so, and the
 // methods whose names end in Locked need it.
 type Table[State any] struct {
 	sync.Mutex
+	journal   *journal.Journal // nil without a keeper
 	lastID    uint64
 	byID      shardedMap[Inode[State]] // changes under the lock
 	pastFiles map[pastFileKey]*Inode[State]
@@ -42,13 +45,14 @@ func (t *Table[State]) AddLocked(added *Inode[State]) *Inode[State] {
 		t.lastID++
 		added.ID = t.lastID
 	}
+	added.journal = t.journal
 	t.byID.set(added.ID, added)
 	return added
 }
 
 // AttachLocked counts one reply that gives child to the kernel under entry.
 func (t *Table[State]) AttachLocked(entry Entry[State], child *Inode[State]) {
-	child.lookupCount++
+	child.setLookupCount(child.lookupCount + 1)
 	if known := entry.GetInodesLocked(); child.GetEntryLocked() != entry || known[len(known)-1] != child {
 		entry.UnlinkLocked(child)
 		entry.LinkLocked(child)
@@ -77,7 +81,7 @@ func (t *Table[State]) Retain(child *Inode[State]) (isKnown bool) {
 	t.Lock()
 	defer t.Unlock()
 	if isKnown = t.Get(child.ID) == child; isKnown {
-		child.lookupCount++
+		child.setLookupCount(child.lookupCount + 1)
 	}
 	return isKnown
 }
@@ -88,8 +92,11 @@ func (t *Table[State]) ForgetLocked(forgotten *Inode[State], lookupCount uint64)
 		return false
 	}
 	if forgotten.lookupCount -= lookupCount; forgotten.lookupCount > 0 {
+		forgotten.setLookupCount(forgotten.lookupCount)
 		return false
 	}
+	t.journal.Delete(&forgotten.record)
+	forgotten.journal = nil
 	t.byID.remove(forgotten.ID)
 	for len(forgotten.entries) > 0 {
 		forgotten.entries[0].UnlinkLocked(forgotten)

@@ -126,13 +126,19 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 				return err
 			}
 		}
-		out.Fh = fs.directories.Add(new(treefs.Listing))
+		listing := new(treefs.Listing)
+		out.Fh = fs.directories.Add(listing)
+		r.RegisterListing(listing, out.Fh)
 		return nil
 	})
 }
 
 // ReleaseDir implements fuse.RawFileSystem.
-func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) { fs.directories.Remove(input.Fh) }
+func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
+	if listing := fs.directories.Remove(input.Fh); listing != nil { // An earlier process may have released it.
+		fs.ReleaseListing(listing)
+	}
+}
 
 // ReadDir implements fuse.RawFileSystem.
 func (fs *fileSystem) ReadDir(interrupt <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {

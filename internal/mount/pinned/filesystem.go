@@ -66,6 +66,13 @@ func newView(config treefs.Config, index id.CommitIndex, source string) *View {
 	return fs.view
 }
 
+// startJournal precedes a new mount.
+func (fs *fileSystem) startJournal() error {
+	err := fs.Kernel.UseKeeper(fs.Keeper)
+	fs.inodes.UseJournal(fs.Kernel.Journal)
+	return err
+}
+
 // Config describes a user's pinned mount.
 type Config struct {
 	treefs.Config
@@ -83,7 +90,10 @@ func Mount(config Config, replaceDeadMount func(directory string, mountAt func(p
 		return nil, err
 	}
 	view = newView(config.Config, config.Index, fmt.Sprintf("%s@%d", config.SocketPath, config.Index))
-	if err := replaceDeadMount(config.Directory, view.fs.Kernel.Mount); err != nil {
+	if err = view.fs.startJournal(); err == nil {
+		err = replaceDeadMount(config.Directory, view.fs.Kernel.Mount)
+	}
+	if err != nil {
 		unpin()
 		return nil, err
 	}

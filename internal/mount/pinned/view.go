@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -34,6 +35,7 @@ type View struct {
 	// anchor keeps the kernel's caches between tasks. It is nil for a view with a mount point.
 	anchor    *os.File
 	fillSlots *semaphore.Weighted
+	record    journal.Record
 
 	mu    sync.Mutex
 	index id.CommitIndex
@@ -53,6 +55,9 @@ func NewView(config treefs.Config, index id.CommitIndex, viewConfig ViewConfig, 
 	v = newView(config, index, config.SocketPath)
 	v.ViewConfig, v.isForTasks, v.currentTime = viewConfig, true, currentTime
 	fs := v.fs
+	if err := fs.startJournal(); err != nil {
+		return nil, err
+	}
 	if config.Directory != "" {
 		err = fs.Kernel.Mount(config.Directory)
 	} else {

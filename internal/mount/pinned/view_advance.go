@@ -210,6 +210,7 @@ func (t *inodeTable) detachPast(entry dentry) {
 			return true
 		})
 		entry.UnlinkLocked(top)
+		top.SaveRecordLocked()
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -51,6 +52,9 @@ type Config struct {
 
 	// Timeout is how long a call waits through a failover. The default is namespace.DefaultTimeout.
 	Timeout time.Duration
+
+	// Keeper, if not nil, lets the mount outlive this process.
+	Keeper *keeper.Client
 
 	Activity *activity.Recorder
 	Logger   *slog.Logger
@@ -106,7 +110,7 @@ func (fs *FileSystem[State]) String() string { return "pumalo" }
 // Begin initializes r for the request with header. It reports false if the request's inode is unknown.
 func (fs *FileSystem[State]) Begin(r *Request[State], interrupt <-chan struct{}, header *fuse.InHeader, operation string) bool {
 	r.fs, r.Operation, r.Caller, r.interrupt, r.deadline = fs, operation, header.Caller, interrupt, time.Now().Add(fs.Timeout)
-	r.Inode = fs.Inodes.Get(header.NodeId)
+	r.ID, r.Inode = header.Unique, fs.Inodes.Get(header.NodeId)
 	return r.Inode != nil
 }
 

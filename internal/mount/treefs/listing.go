@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -28,6 +29,9 @@ func NewDirectoryEntry(name string, inodeNumber uint64) ListedEntry {
 type Listing struct {
 	// Directory does not exist if the listed directory is synthetic.
 	Directory tree.Node
+	// CodeOwnerFields, if not nil, codes what else the start of the listing determines.
+	CodeOwnerFields func(*journal.Codec)
+	listingRecord
 
 	mu        sync.Mutex
 	isStarted bool
@@ -42,13 +46,19 @@ type Listing struct {
 func (r *Request[State]) List(l *Listing, offset uint64, start func() error, loadPage func(after string) ([]ListedEntry, error), add func(ListedEntry) bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if offset == 0 || !l.isStarted {
+	switch {
+	case offset == 0 || !l.isStarted:
 		if err := start(); err != nil {
 			return err
 		}
-		l.isStarted = true
+		l.isStarted, l.lacksRoot = true, false
+		r.saveListing(l)
 		r.rewind(l)
-	} else if offset < l.pageOffset {
+	case l.lacksRoot:
+		if err := r.loadRestoredRoot(l); err != nil {
+			return err
+		}
+	case offset < l.pageOffset:
 		r.rewind(l)
 	}
 	for next := offset; len(l.page) > 0; {

@@ -27,6 +27,7 @@ const (
 // Request is one FUSE request, and its context. Most requests never wait, so timers start only when Done is called.
 type Request[State any] struct {
 	fs        *FileSystem[State]
+	ID        uint64 // the kernel's
 	Inode     *nodes.Inode[State]
 	Operation string
 	Caller    fuse.Caller // Pid is a thread ID, or zero outside the daemon's PID namespace
@@ -163,5 +164,5 @@ func (r *Request[State]) Cancel() {
 // CopyTo initializes copied for work that can outlive r. No signal interrupts that.
 func (r *Request[State]) CopyTo(copied *Request[State]) {
 	copied.fs, copied.Inode, copied.Operation, copied.Caller = r.fs, r.Inode, r.Operation, r.Caller
-	copied.deadline, copied.OutagePolicy = r.deadline, r.OutagePolicy
+	copied.ID, copied.deadline, copied.OutagePolicy = r.ID, r.deadline, r.OutagePolicy
 }

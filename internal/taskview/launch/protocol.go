@@ -205,16 +205,19 @@ func requestView(socketPath string, request Request) (taskSocket, Reply, error) 
 // exchangeMessages sends message and waits for the reply.
 func (c taskSocket) exchangeMessages(message []byte, timeout time.Duration) (Reply, error) {
 	if err := unix.Send(c.descriptor, message, unix.MSG_NOSIGNAL); err != nil {
-		return Reply{}, errkind.Unavailable.Errorf("send the request to the peer: %w", err)
+		return Reply{}, fmt.Errorf("send the request: %w: %w", errConnectionLost, err)
 	}
 	buffer, control := make([]byte, MaxMessageBytes), make([]byte, unix.CmsgSpace(4*maxDescriptorCount))
 	for deadline := time.Now().Add(timeout); time.Until(deadline) > 0; {
 		// The receive reports any error.
 		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLIN}}, int(min(time.Until(deadline), time.Minute).Milliseconds())+1)
 		length, controlLength, _, _, err := unix.Recvmsg(c.descriptor, buffer, control, unix.MSG_CMSG_CLOEXEC)
-		if err == nil {
+		switch {
+		case err == nil && length == 0 || errors.Is(err, unix.ECONNRESET):
+			return Reply{}, errConnectionLost
+		case err == nil:
 			return decodeReply(buffer[:length], ParseFiles(control[:controlLength]))
-		} else if !errors.Is(err, unix.EAGAIN) {
+		case !errors.Is(err, unix.EAGAIN):
 			return Reply{}, errkind.Unavailable.Errorf("receive the peer's reply: %w", err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
@@ -21,6 +22,8 @@ const controlPath = "/.pumalo"
 
 // ErrNoPeer means that the task socket accepts no connection.
 var ErrNoPeer = errors.New("cannot connect to a peer")
+
+var errConnectionLost = errkind.Unavailable.Errorf("the peer has closed the connection")
 
 var errWorkingDirectoryMoved = mounttable.NewUsageError("the working directory was renamed, replaced or removed; change to it again")
 
@@ -53,6 +56,9 @@ func Run(options Options) error {
 	if err != nil {
 		return err
 	}
+	if unix.Access(socketPath, unix.F_OK) != nil {
+		waitThroughPause(socketPath, options.Timeout)
+	}
 	if _, err := os.Stat(socketPath); err != nil {
 		return errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath, errors.Unwrap(err))
 	}
@@ -82,11 +88,29 @@ func Run(options Options) error {
 	}
 	request := Request{Timeout: options.Timeout, When: options.When, WritePaths: layout.WritePaths, AcceptsLauncher: isLauncherUseful()}
 	connection, reply, err := requestView(socketPath, request)
+	if errors.Is(err, ErrNoPeer) || errors.Is(err, errConnectionLost) {
+		waitThroughPause(socketPath, options.Timeout)
+		connection, reply, err = requestView(socketPath, request)
+	}
 	if err != nil {
 		return err
 	}
 	p.Layout, p.connection = layout, connection.descriptor
 	return p.execute(reply)
+}
+
+// waitThroughPause waits, for at most timeout, while the peer at socketPath is being reloaded or started again.
+func waitThroughPause(socketPath string, timeout time.Duration) {
+	const pollInterval = 10 * time.Millisecond
+	for deadline := time.Now().Add(timeout); keeper.IsExpectingPeer(socketPath) && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		connection, err := connect(socketPath)
+		if err == nil {
+			_ = unix.Close(connection.descriptor) // Nothing was sent.
+		}
+		if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ECONNREFUSED) {
+			return
+		}
+	}
 }
 
 // findLayout returns the mounts of the current tree whose peer listens at socketPath, and that peer's own name for it.
