@@ -271,3 +271,8 @@ saves a second completed, and 45,000 once they had ended. Two causes multiplied:
 The first crowd's median reader received 1.02 times the shot and sent 1.20, and the busiest sent 1.51. A GiB took 13.7 CPU seconds and 4,350 fetches.
 
 The questions for 32 and 64 machines afterwards: where does a tile's time go on real links, and what do more scheduler threads, a paced sender, huge pages and a directory's owner change?
+
+## Relays, owners and tiles on 245 machines
+
+The questions: does the leader still limit the peak at the full 30,000 saves a second, where is the ceiling of a directory's owner, and does a rolling reload in the peak fail a task? 64 machines
+saturate neither the leader nor an owner.
