@@ -12,7 +12,7 @@ import (
 )
 
 // This file lets a writer send a large block once, to one of its targets: the source. When that has it, the other targets get
-// indirect stores, and take the data from the source. Each still answers the writer itself. An indirect copy that fails or is
+// indirect stores, and take the data from the source. Each still answers the writer itself. An indirect copy that fails or
 // waits too long for its source becomes a direct one (journal/send-once.md).
 
 const (
@@ -188,6 +188,7 @@ func (uploader *Uploader) startIndirectStores(source *peers.Peer, batch []queued
 	for target, indirect := range batches {
 		go func() {
 			isSubstitute, err := uploader.Replicas.StoreWithOptions(target, indirect.blocks, token, indirect.options)
+			uploader.lateTargets.Delete(target)
 			for _, b := range indirect.outgoing {
 				if b.endIndirectCopy(target, err) {
 					b.recordResult(target, isSubstitute, nil)
@@ -202,8 +203,11 @@ func (b *outgoingBlock) endIndirectCopy(target *peers.Peer, err error) (isSynced
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	index := b.findAttemptLocked(target)
-	if b.isFinished || index < 0 || !b.attempts[index].isIndirect {
+	if index < 0 || !b.attempts[index].isIndirect {
 		return false
+	}
+	if b.isFinished {
+		return err == nil // The result shows whether its hedge was unnecessary.
 	}
 	if err != nil {
 		b.sendDirectlyLocked(&b.attempts[index])
