@@ -94,8 +94,8 @@ func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (
 	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen),
 		Umask: readUmask(), Message: []byte(s.message)}
 	method := localapipb.OpenBatchMethod
-	if request.IsDryRun = s.recorder.options.DryRun; request.IsDryRun || s.recorder.options.Delete {
-		method = localapipb.OpenMirrorBatchMethod
+	if request.IsDryRun = s.recorder.options.DryRun; request.IsDryRun || s.recorder.options.Delete || s.message != "" {
+		method = localapipb.OpenExtendedBatchMethod
 	}
 	for _, entry := range entries {
 		request.Entries = append(request.Entries, entry.TransferEntry)

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -95,7 +96,12 @@ func (c *Client) callOnce(ctx context.Context, method *rpc.Method, request, resp
 		header, _ := c.header.MarshalVT() // bytes and integers always encode
 		request.(proto.Message).ProtoReflect().SetUnknown(header)
 	}
-	return c.connection.Call(ctx, method, request, response)
+	err := c.connection.Call(ctx, method, request, response)
+	// A peer has all of its handlers before it listens, so repeating the request is useless. Only the text identifies that reply.
+	if errkind.Of(err) == errkind.Unavailable && strings.Contains(err.Error(), "no handler is registered for method ID") {
+		return errkind.Unsupported.Errorf("the peer runs an earlier release, which lacks this command or option (%s); upgrade and restart it", method.Name)
+	}
+	return err
 }
 
 // callRead sends a request that changes nothing. It is repeated if the connection is lost.

@@ -82,6 +82,13 @@ Four changes were measured only together, and their gain is within the noise: ro
 - That every commit at a directory's path belongs in its log. The commit that renamed the directory away got a row with a version that the path no longer had.
 - That a name which changes between file and directory gives `revert` two consecutive pairs. The directory's entries come between them. The test with random commits found that.
 
+## Independent test
+
+An independent tester (a model) followed 350 publishes, a third of them into directories just moved into the path, through a leader's kill, a pause of each member, a lost majority and a kill of
+the follower's peer. The 1,403 events equaled a later listing, and the guide's program, restarted every 4 s, saw each publish once. A restore of the ring ended the follower with exit code 5.
+Six users' 2,640 events in one directory, with 17 shared commits, had the right authors and messages. No private name or message showed around moves, links and `chmod`. `revert` lost none of 25 racing saves.
+It found [one fault, beside an earlier peer](bugs/earlier-peer-drops-a-message.md).
+
 ## What remains
 
 - A follower of `/`, or of more than 32,768 directories, gets every row. A member that knew the parents of directories could filter by subtree.

@@ -55,3 +55,8 @@ With files of a few bytes, three peers and stores on a tmpfs, at a load average 
 
 The copy itself holds two transactions, and the hard links whose other names are still ahead. The rest of the growth was not profiled; the peer's caches and its store's index grow too.
 After SIGINT of the command the staging directory was gone within 3 s, and after SIGKILL of the peer within 8 s of its restart.
+
+## Independent test
+
+An independent tester (a model) copied 12,001 files on a local cluster with a retention of 6 s and continuous collections: from a deleted source, from a snapshot that was deleted
+during the copy, and beside a kill of the leader. Each copy was refused or matched after a restart, and `fsck` found nothing. Quotas and checkouts left no partial copy. These were single runs.

@@ -23,3 +23,8 @@ An import's dry run drafts the real transactions and discards them, and hashes o
 ## Measurements
 
 One run each, on a busy machine with a local cluster: an import of 25,000 tiny files took 2.3 s, and its repetition as a dry run 2.0 s. A pass that found 14,889 unchanged and deleted 10,111 took 1.3 s.
+
+## Independent test
+
+An independent tester (a model) ran both mirrors on a local cluster: beside symlinks, mount points, an unreadable directory, and a colleague's saves, renames and moves.
+It found [one loss, on a case-insensitive disk](bugs/export-deletes-another-spelling.md). No dry run wrote anything, also through a peer of the last release.

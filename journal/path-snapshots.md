@@ -43,3 +43,9 @@ it. Where some candidate's creator cannot read the directory, it asks the ring w
 ## Measurements
 
 Creating one reads directories and no file. On a busy machine with a local cluster, it took 0.10 s for 104,223 files and 0.49 s for 1,042,230, in directories of about 1,000.
+
+## Independent test
+
+An independent tester (a model) kept a snapshot of 3,008 entries on a local cluster with a retention of 8 s. It had hard links to the outside, a patched file, a copy, a large directory
+with recent changes, and entries that were later moved out. Every byte matched after collections, a restart, and a restore of the ring, and so did its `cp` and `restore`. A deleted file of 60 MB
+outside it was freed, and other paths were past retention for `get`, `cp`, `restore`, `export`, `revert`, `changes` and further snapshots. A file that was later made private stayed unreadable. It found no fault.

@@ -26,7 +26,7 @@ const (
 
 func init() {
 	addMethod(localapipb.OpenBatchMethod, (*Server).handleOpenBatch)
-	addMethod(localapipb.OpenMirrorBatchMethod, (*Server).handleOpenBatch)
+	addMethod(localapipb.OpenExtendedBatchMethod, (*Server).handleOpenBatch)
 	addMethod(localapipb.WriteBatchMethod, (*Server).handleWriteBatch)
 	addMethod(localapipb.CommitBatchMethod, (*Server).handleCommitBatch)
 }

@@ -31,6 +31,8 @@ func (s *Server) resolveCursor(ctx context.Context, since string) (changefeed.Cu
 	if errors.Is(err, errkind.Expired) {
 		if _, feedErr := s.Namespace.Tree.Ring.ReadFeed(ctx, pointer.FeedQuery{Until: 1, OmitsVersions: true}); feedErr == nil {
 			return changefeed.Cursor{}, nil
+		} else if errors.Is(feedErr, errkind.Unsupported) {
+			err = feedErr
 		}
 	}
 	return changefeed.Cursor{Index: index}, err

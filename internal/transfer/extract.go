@@ -89,6 +89,8 @@ type localDirectory struct {
 	// exportedNames are those of olderNames that this export has, and earlierRecord is the record that preceded it.
 	exportedNames map[string]bool
 	earlierRecord *localapipb.FetchRecord
+	// foldedAliases has, by foldName, the exported names that resolve to an entry which is listed under another spelling.
+	foldedAliases map[string]bool
 	// nameFilter has all names of this export.
 	nameFilter localapipb.NameFilter
 	mu         sync.Mutex
@@ -118,12 +120,14 @@ func (d *localDirectory) addExportedName(name string) {
 	}
 	if d.nameFilter.AddName(name); d.olderNames[name] {
 		d.exportedNames[name] = true
+	} else if len(d.olderNames) > 0 && unix.Fstatat(d.descriptor, name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil {
+		d.foldedAliases[foldName(name)] = true
 	}
 }
 
 func (d *localDirectory) readOlderNames(readNames func(directory string) ([]string, error)) error {
 	names, err := readNames(getDescriptorPath(d.descriptor))
-	d.olderNames, d.exportedNames = make(map[string]bool, len(names)), map[string]bool{}
+	d.olderNames, d.exportedNames, d.foldedAliases = make(map[string]bool, len(names)), map[string]bool{}, map[string]bool{}
 	for _, name := range names {
 		d.olderNames[name] = true
 	}

@@ -7,19 +7,28 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
+
+// foldName has one result for all spellings that a file system can take for one name: those that differ in case, in Unicode
+// normalization, or in the trailing dots and spaces that SMB and FAT ignore.
+func foldName(name string) string {
+	return norm.NFD.String(cases.Fold().String(norm.NFD.String(strings.TrimRight(name, ". "))))
+}
 
 // noteMissingNames records the local names of a complete directory that the export lacks.
 func (x *Extractor) noteMissingNames(directory *localDirectory) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for name := range directory.olderNames {
-		if !directory.exportedNames[name] {
+		if !directory.exportedNames[name] && !directory.foldedAliases[foldName(name)] {
 			x.missingPaths = append(x.missingPaths, path.Join(string(directory.event.Path), name))
 		}
 	}

@@ -69,6 +69,32 @@ func TestExportRefusesNamesThatLeaveItsDirectory(t *testing.T) {
 	}
 }
 
+func TestExportDeletesNoOtherSpellingOfAnExportedName(t *testing.T) {
+	for listedName, exportedName := range map[string]string{"Scene.ma": "scene.ma", "cafe\u0301": "CAF\u00c9", "notes": "notes."} {
+		for _, isAlias := range []bool{true, false} {
+			top := t.TempDir()
+			require.NoError(t, errors.Join(os.WriteFile(top+"/"+listedName, nil, 0o600), os.WriteFile(top+"/removed", nil, 0o600)))
+			extractor := Extractor{Directory: top, Overwrites: true, ListsMissing: true, OnFile: func(*localapipb.StreamEvent, bool) {},
+				OnProblem: func(_ string, err error) { t.Error(err) }}
+			require.NoError(t, extractor.Run(t.Context(), func(_ context.Context, visit func(*localapipb.StreamEvent) error) error {
+				err := visit(&localapipb.StreamEvent{Entry: &localapipb.TransferEntry{Mode: unix.S_IFDIR | 0o700}})
+				if isAlias { // As on a case-insensitive file system, a name resolves although the listing lacked it.
+					require.NoError(t, os.Link(top+"/"+listedName, top+"/"+exportedName))
+				}
+				return cmp.Or(err, visit(&localapipb.StreamEvent{Path: []byte(exportedName), Entry: &localapipb.TransferEntry{
+					Depth: 1, Name: []byte(exportedName), Mode: unix.S_IFREG | 0o600}}))
+			}))
+			var deletedNames []string
+			require.NoError(t, extractor.DeleteMissing(t.Context(), func(name string) { deletedNames = append(deletedNames, name) }))
+			expectedNames := []string{"removed"}
+			if !isAlias {
+				expectedNames = []string{listedName, "removed"}
+			}
+			require.Equal(t, expectedNames, deletedNames)
+		}
+	}
+}
+
 func TestScanFollowsNoSymlinkThatReplacesADirectory(t *testing.T) {
 	directory, private := t.TempDir(), t.TempDir()
 	require.NoError(t, errors.Join(os.WriteFile(directory+"/a", nil, 0o644), os.WriteFile(directory+"/b", nil, 0o644), os.Mkdir(directory+"/z", 0o755),

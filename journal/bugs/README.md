@@ -96,6 +96,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [An unlock or a rename published old bytes, `cp` copied zeros, and `futimens` was undone, while a mapping had dirty pages](dirty-mapped-pages-are-missed.md) |
 | 1 | [A purge by a peer of 0.3.0 on a trial ring deleted the original ring's current files from upgraded peers](earlier-release-collects-for-a-trial-ring.md) |
 | 1 | [Two `O_EXCL` opens of one name both succeeded](exclusive-create-has-two-winners.md) |
+| 1 | [`export --delete` removed what it had just written to a case-insensitive disk](export-deletes-another-spelling.md) |
 | 1 | [A repeated `import --overwrite` of another cluster's root directory could replace a later save of a file directly in it](export-of-another-cluster-counts-as-a-base.md) |
 | 1 | [A running peer whose disk had failed or filled still counted as a copy, and `status` said "No problems."](failed-disk-counts-as-a-copy.md) |
 | 1 | [A failed save could corrupt an SQLite database in WAL mode](failed-save-corrupts-sqlite-wal.md) |
@@ -310,6 +311,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A copy from an open file under `.pumalo/at/` failed at the target's `close` once that tree had expired](copy-from-an-expiring-tree-fails.md) |
 | 3 | [An `fcntl` deadlock over several files and workstations waited for ever](deadlock-across-files-never-ends.md) |
 | 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
+| 3 | [A peer of an earlier release dropped the message of a publish](earlier-peer-drops-a-message.md) |
 | 3 | [The holder of an expired lock got `ESTALE` instead of `EIO`](expired-holder-gets-estale.md) |
 | 3 | [The bytes of an append whose `close` had timed out were nowhere after a crash](failed-append-is-spooled-late.md) |
 | 3 | [A process could never again save a name that had become a symlink, and `fileinput` got a false conflict](false-stale-refusals.md) |
