@@ -89,3 +89,30 @@ the ceiling**: 64 writers do not reach it. If it is the limit, these are the nex
 | Shards: a root that rarely changes lists 16 pointers, each with the names of some hashes, a log and an owner | Sixteen times the ceiling | A rename across shards swaps two owners' pointers, so the hash must ignore suffixes or such renames conflict. Listings merge all shards. Times, `rmdir`, reads by version ID and every walker change |
 
 The simulator's scenario `directory-owner` checks all of this under faults. [Testing](../docs/testing.md#planted-bugs) lists the planted faults that it finds.
+
+## An independent test
+
+An independent tester (a model) ran five ring members, seven peers and six mounts as processes on one loaded machine. Up to 24 writers created, renamed and removed names in a directory of 4,000 entries,
+and looked each up on two mounts afterwards. Six more raced for the same exclusive create, `mkdir` or removal, and one changed the directory's mode. Five of the six runs relayed every small request of the new code, and in one the owner let the log grow to 60 KiB or more before a merge.
+
+| Runs | Result |
+|---|---|
+| Three with 64 faults: the owner, the leader or a follower was killed, paused or cut off one way | No stale lookup or listing, no lost or repeated change, no second winner |
+| Three rolling upgrades from 62e90e5: in random order, alternating with a new leader and old followers, and members first | The same. The level rose to 4, and the older files and snapshot were whole |
+| After each: a collection, a kill of all nodes, `diff` of snapshots, `fsck`, `log`, two purges and a quota | No fault. `diff` omitted a few names whose inode number or time differed: replaced empty directories, as documented, and two files that had probably been renamed and renamed back |
+| A leader that confirms every name, to check the checker | 91 violations in a run with 8 s of faults |
+| 50 seeds of the simulation: 24 with `directory-owner`, and half of all with every small request relayed | All passed |
+
+The six runs had 15,500 acknowledged changes and 41,000 lookups. The writers waited for their checks, so batches were small. Six lookups got `EACCES` just after the directory was opened, which is
+[a known bug](bugs/opened-directory-briefly-refuses.md); a test of that alone gave 1 of 53, and 2 of 53 on 62e90e5. None passed a closed directory.
+
+The replaced tests were checked with planted faults:
+
+| Planted fault | Test | Result |
+|---|---|---|
+| An origin repeats an operation under a new request ID | `TestOperationsApplyOnceWhenOwnerRepliesAreLost` | Fails 10 of 10 |
+| The owner ignores the lock session, or a batch its guard | `TestFencedOperationsFailAloneInBatches` | Each fails 8 of 8 |
+| Origins compete with an advancing owner | `TestOriginsDoNotCompeteWhileEveryCommitIsSlow` | Fails 5 of 5, with 1,071-1,172 failed commits. The bound is 200, and correct code has 57-64 |
+| A former owner does not yield | The same | **Passes**, with 67-89. That costs only time |
+| The leader confirms a changed name | `TestContendedLookupsFollowEveryAcknowledgedChange` | Fails 4 of 4 |
+| A creator's own entry is not checked; or names are confirmed across a change of mode | The same | **Passed.** `TestCreatorSeesAnotherPeersChangeOfItsNewName` and `TestContendedLookupsFollowAChangeOfMode` are new, and fail 5 of 5 |
