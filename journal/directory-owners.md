@@ -93,12 +93,12 @@ The simulator's scenario `directory-owner` checks all of this under faults. [Tes
 ## An independent test
 
 An independent tester (a model) ran five ring members, seven peers and six mounts as processes on one loaded machine. Up to 24 writers created, renamed and removed names in a directory of 4,000 entries,
-and looked each up on two mounts afterwards. Six more raced for the same exclusive create, `mkdir` or removal, and one changed the directory's mode. Five of the six runs relayed every small request of the new code, and in one the owner let the log grow to 60 KiB or more before a merge.
+and looked each up on two mounts afterwards. Six more raced for the same exclusive create, `mkdir` or removal, and one changed the directory's mode. Five of the six runs relayed every small request of the new code, and in one the owner merged only logs of over 60 KiB. Their actual length was not measured.
 
 | Runs | Result |
 |---|---|
 | Three with 64 faults: the owner, the leader or a follower was killed, paused or cut off one way | No stale lookup or listing, no lost or repeated change, no second winner |
-| Three rolling upgrades from 62e90e5: in random order, alternating with a new leader and old followers, and members first | The same. The level rose to 4, and the older files and snapshot were whole |
+| Three rolling upgrades from 62e90e5: in random order, alternating with a new leader and old followers, and members first | The same. The level rose to 4. The last two compared the older files and snapshot with their sources, and found them whole |
 | After each: a collection, a kill of all nodes, `diff` of snapshots, `fsck`, `log`, two purges and a quota | No fault. `diff` omitted a few names whose inode number or time differed: replaced empty directories, as documented, and two files that had probably been renamed and renamed back |
 | A leader that confirms every name, to check the checker | 91 violations in a run with 8 s of faults |
 | 50 seeds of the simulation: 24 with `directory-owner`, and half of all with every small request relayed | All passed |
