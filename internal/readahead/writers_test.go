@@ -77,14 +77,18 @@ func TestRevokedLeasesStopTheWalkUntilTheFilesAreUsed(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		files, saved := f.addShot("/shot", 4), f.addFiles("/shot/work/artist", ".usda", 16, kiB)
 		runTask := func(read []*fakeNode) (preloadedCount int) {
+			f.mu.Lock()
 			for _, n := range f.byPath {
 				n.isLeased, n.isPreloaded, n.isFound = false, false, false
 			}
+			f.mu.Unlock()
 			f.caller.GroupID++
 			f.readFiles(read)
+			f.mu.Lock()
 			for _, n := range saved {
 				n.isLeased = false
 			}
+			f.mu.Unlock()
 			time.Sleep(2 * tickInterval)
 			return countPreloaded(saved)
 		}
