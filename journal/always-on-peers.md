@@ -194,3 +194,11 @@ With the search of the caches restored, four trials with killed victims on four 
 read reconstructed its unreadable blocks every second, and now waits 4 s after a conclusive attempt. Nine trials on six cores then took 8.3 to
 9.4 s. The tenth took 12.2 s and failed, while a second cluster of 100 peers started on the same cores. The retry and the cores were not changed
 apart, and the silent trials were not repeated.
+
+## A late move failed a test by chance
+
+`TestSavesContinueWithoutUsableAlwaysOnPeers/full` failed in 2 of about 60 runs, since 1.8 or 2.9 MB were copied in the 15 minutes that it expected to be quiet. An independent tester (a model) printed every peer's bucket count
+each minute, in about 140 runs. None moved back and forth, and the always-on peers never changed after the second minute. Five had one move of 1.5-2.6 MB in the fifth or sixth minute, between two other peers with 20 or 21 and 14 buckets.
+Such a pair is just above the threshold, and is found only when one's random sample includes the other, at intervals that grow to 10 minutes. No run had a move as late as the failures, so that this caused them is inferred from their sizes.
+
+The test still requires that nothing moves to or from an always-on peer, and 15 minutes in which nothing is copied. Two such periods with a move between other peers may now precede those.

@@ -130,9 +130,21 @@ func TestSavesContinueWithoutUsableAlwaysOnPeers(t *testing.T) {
 			time.Sleep(15 * time.Minute)
 			waitUntilSettled(t, c, 10*time.Minute, hashes)
 			require.Positive(t, getStatus(t, c).WithoutAlwaysOnBucketCount)
-			copiedBytes := sumCopiedBytes(t, c.Peers)
-			time.Sleep(15 * time.Minute)
-			require.Equal(t, copiedBytes, sumCopiedBytes(t, c.Peers), "buckets move back and forth")
+			// Two other peers find a due move between them by random samples, which are up to 10 minutes apart. So one can be late.
+			const maxLateMoveCount = 2
+			sumAlwaysOnBytes := func() float64 {
+				return sumCopiedBytes(t, c.Peers[:2]) + sumMetric(t, "rebalanced_bytes_total", c.Peers[:2]...)
+			}
+			alwaysOnBytes := sumAlwaysOnBytes()
+			for lateMoveCount := 0; ; lateMoveCount++ {
+				copiedBytes := sumCopiedBytes(t, c.Peers)
+				time.Sleep(15 * time.Minute)
+				require.Equal(t, alwaysOnBytes, sumAlwaysOnBytes(), "buckets move to or from the always-on peers")
+				if sumCopiedBytes(t, c.Peers) == copiedBytes {
+					break
+				}
+				require.Less(t, lateMoveCount, maxLateMoveCount, "buckets move back and forth")
+			}
 		})
 	})
 	t.Run("too few", func(t *testing.T) {
