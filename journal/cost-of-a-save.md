@@ -103,3 +103,21 @@ The slack gains more, and was not kept. It needs a privilege and a guess of the 
 A reader that waits with its processor keeps `sysmon` at its slowest rate.
 
 `close` also reads `statm` instead of `status` to learn whether its caller is exiting. That read was 4% of the profile; the gain was not measured.
+
+## An independent test of steering
+
+An independent tester (a model) used nine local peers, at a load average of about 200, and [read the stores' files](send-once.md#an-independent-test).
+
+| Check | Result |
+|---|---|
+| 3,774 overwrites, 2,770 of them steered, beside 18 kills and 33 pauses of holders | None failed. All 189 that were checked at their `close` had three copies |
+| Their p50/p99/slowest, s | 0.014/0.07/0.93. With zones, always-on peers and full peers 0.019/0.30/1.8 |
+| 40 stale saves from another mount, between steered ones | All got `ESTALE` |
+| The log of 361 overwrites, and every seventh by its version ID | Complete and right |
+| Copies on each peer, of 1,245 overwrites in 35 s | 290-660. Of 361 in 12 s, three peers had 353-355 and the others 3-5 |
+
+Those runs preceded the fix of the writer's own sets. With it, 1,421 overwrites beside 2 kills and 10 pauses took 0.015/0.048/0.12 s, and the writer was one of exactly three holders of all 70 that were checked.
+Of 836 in 25 s the writer had 825, four partners 292-540, and the other four peers 4-5. All 20 stale saves were refused.
+
+**Open.** Rebalancing counts buckets and takes them to be of one size, which a steered writer makes false. A writer looks at its own free space and not at its partners'. From the code, a partner with a small disk can thus
+fill up before the others, and only its refusals move the writer on. That was not measured. The three holders of a set also have up to 10 s of one writer's saves, so their loss before the archiving takes many files at once instead of a few.

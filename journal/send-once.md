@@ -56,3 +56,21 @@ Two cores and 500 Mbit/s, one run each, on different hosts. The builds differ in
 | Bytes that its writer's peer sends, over the shot | 2.98 | 1.28 |
 
 The mean peer passed on 0.14 shots for the writers, and so did each writer for the others. That leaves about 1.15 for its own shot. At most 61 of a writer's 7,500 indirect copies were resent. No run had full links.
+
+## An independent test
+
+An independent tester (a model) stopped all nine peers of a local cluster after each `close`, and searched their segment files for the saved bytes. Meanwhile one or two holders at a time were paused for up to 2.5 s,
+or killed and restarted. The load average was about 200. Bytes that were never saved counted zero copies.
+
+| Cluster | Saves of 0.5-4 MiB | Kills, pauses | Blocks with 3, with more, with fewer copies | Slowest save, s |
+|---|---|---|---|---|
+| Plain | 159 | 11, 29 | 1,366, 69, 0 | 1.7 |
+| Three zones, two always-on peers, two full peers | 181 | 13, 23 | 1,498, 51, 0 | 1.5 |
+
+- After a last save the writer and one or two of its last block's holders were killed at once, and another peer read every file. In 2 of 11 runs that last file gave `EIO`. The writer can itself be a holder, so three kills can take
+  [all copies of a new block](bugs/three-holders-fail-within-seconds.md). The second run counted such a block; the first had not looked.
+- A file was saved and purged while one or two holders were paused with its stores in their sockets. Within 9 s of their return no peer's disk had its bytes, in three runs.
+- Beside peers of 62e90e5 nothing was forwarded or steered, and all 457 small and both large saves had three copies.
+
+**One fault, in speed.** The answer to an indirect store was dropped once its block was finished. So the writer never learned that its hedge had been unnecessary, and the target stayed marked as late, which made further hedges free.
+With every tenth store stalling for 150 ms, 60 saves on the fake clock made 17-22 substitutes, and direct ones 3-5. With every fifth stalling, the fix takes 19-23 hedges to 3-4.
