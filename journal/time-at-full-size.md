@@ -276,3 +276,65 @@ The questions for 32 and 64 machines afterwards: where does a tile's time go on 
 
 The questions: does the leader still limit the peak at the full 30,000 saves a second, where is the ceiling of a directory's owner, and does a rolling reload in the peak fail a task? 64 machines
 saturate neither the leader nor an owner.
+
+The build is 8f4c37a, on a new cluster, with the workloads in the order of the rows. Each figure is one run, of median/p90/p99/slowest seconds. The other column is from other hosts, so nothing alternated.
+No call failed, and no answer was wrong.
+
+**These hosts starved the ring.** From 20 s into the first peak until the end of the second, the leader lost 20-64% of its CPU time, and mostly about half. During the saves alone, three followers lost 27-59%.
+The rows marked † therefore show a slow ring, and cannot be compared with the earlier run, in which we did not record the members' stolen time. Nor can they clear the relays, which had no run without them.
+
+| | Limit | 0f01452 | 8f4c37a |
+|---|---|---|---|
+| The writer sends, over its shot: median; most | 1 | 3.0 | 1.31; 1.67, beside 20 other writers for which it also forwards |
+| First crowd: layers | 0.2 | | 1.8/2.6/5.4/7.0 |
+| Its textures | 8.8 | | 13.4/15.4/24.4/36.8 |
+| **Its whole load** | **17.2** | **25.2/25.4/29.8/37.5** | **24.0/24.4/35.5/51.1** |
+| Plain TCP | 17.2 | 18.1/18.9/23.3/23.5 | 18.6/22.8/31.4/31.5 |
+| Peak with 14,850 saves a second, cold tasks: layers † | 0.2 | 3.8/7.3/13.3/36.3 | 2.3/3.9/9.5/18.5 |
+| Their textures † | 1.9 | 12.6/16.9/32.1/43.2 | 6.5/11.6/22.8/33.8 |
+| **Their whole load** † | **4.1** | **15.9/20.0/35.3/46.6** | **8.2/14.4/26.5/37.0** |
+| Its frames † | 0.06 | 2.0/3.3/4.6/5.0 | 1.7/5.1/7.4/9.3 |
+| Its saves † | 0.006 | 0.14/0.44/1.3/13.4 | 0.14/1.5/4.3/9.7 |
+| Its saves of the first 20 s, median/p99 of each 5 s | 0.006 | | 0.035-0.058/0.25-0.41 |
+| Frames alone, a second; their median/p99 † | | 319; 0.72/1.2 | 233; 0.92/1.7 |
+| Peak with 30,000 saves a second, twice the studio's rate for each machine: cold loads † | 3.8 | | 9.3/16.5/38.8/48.6 |
+| Its saves † | 0.005 | | 2.8/8.8/24.8/38.6 |
+| 30,000 saves a second alone † | 0.006 | 0.055/0.25 | 0.31/1.9/5.0/7.8 |
+| The first peak again, while every peer reloads once within 36 s: cold loads † | 4.0 | | 18.7/33.4/51.9/56.5 |
+| Its saves † | 0.005 | | 0.14/3.5/15.1/27.9 |
+| `peer reload` there, the whole command: median/p99 | | | 8.5/13.8 |
+
+| The first 90% of the machines, % | Crowd | Peak | Frames | Peak with reloads |
+|---|---|---|---|---|
+| Of the cores: the peer; the task; the kernel and tunnel | 27; 9; 32 | 21; 6; 17 | 8; 0; 23 | 37; 6; 24 |
+| Stolen; idle while a read waits; idle | 12; 17; 4 | 14; 5; 38 | 9; 1; 59 | 15; 5; 13 |
+| Of the link: receiving; sending | 74; 80 | 20; 20 | 4; 4 | 23; 23 |
+| Of the disk | 3 | 9 | 1 | 9 |
+| Of the task's threads: in `read`; in path calls | 87; 10 | 66; 28 | | 64; 31 |
+
+The last 1% of the loads ran on machines that lost 44-60% of their CPU time, and had 2-15% idle. In the crowd they lost 49-53%. So the p99 of the loads is CPU time on starved machines.
+
+On 64 peers with quieter hosts, 7894e99 had this, with the studio's rate for each machine: a first crowd of 18.9/22.3 beside TCP's 18.5/19.1, cold loads in the peak of 4.5/10.0, frames of 0.31/0.68, and saves of 0.025/0.16.
+
+### What stands in the way
+
+| Load | Measurement | Next |
+|---|---|---|
+| Every commit | The ring applied 184-198 entries a second before its leader was starved, and 18-56 afterwards. With starved followers it applied 19-75. A relayed call took 78 ms | A slow leader hands over; a slow follower is left out sooner; a run without relays |
+| Frames | One owner committed 152 batches of 51 changes, with hardly a conflict. Each took 27 ms to store and 66 ms to commit | The same. The owner's ceiling is still unknown |
+| The peak's loads | A task makes about 1,300 tile requests, of 11 ms each | Less CPU time for each request |
+| Crowd | 15.6 CPU seconds for a GiB, and a reader receives 1.10 shots. Each peer sent 86 MB of the archive's backlog from the 21 new shots meanwhile | The archive yields more; less CPU time |
+| Reloads | None failed a task, but the peers used three quarters more CPU time, and loads took twice as long. A locate just afterwards took 0.9 s | Hand over the locations and the overlay's state |
+
+### One machine
+
+A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in ms.
+
+| | 62e90e5 | eea4b2d | In the series before, d0e96bd |
+|---|---|---|---|
+| Cold read of 2 GiB | 1,447, 1,354, 1,420 | 1,512, 1,527, 1,581 | 1,864, 1,793, 1,770 |
+| Its write | 3,163, 3,506, 3,122 | 3,308, 3,343, 3,117 | 3,385, 3,354, 3,373 |
+| The small shot, median/p99 | 268/394, 256/396, 229/363 | 311/483, 302/574, 291/507 | 355/775, 315/586, 288/574 |
+| Its just-published loads, median | 289, 301, 269 | 351, 382, 353 | 465, 409, 374 |
+
+The large read is now 8% slower than at 62e90e5, and the small shot still 18% at the median and 29% at the p99.

@@ -146,7 +146,7 @@ func (w *scopeWalk) resolveTop(ctx context.Context) (namespace.Location, error) 
 // addPath adds the root, and what each prefix of a path names, which may be a symlink.
 func (w *scopeWalk) addPath(ctx context.Context, treePath string) error {
 	names := strings.Split("/"+treePath, "/")
-	for count := range len(names) {
+	for count := range names {
 		prefix := strings.Join(names[:count+1], "/")
 		location, err := w.namespace.ResolveAt(ctx, w.snapshot, &namespace.Credentials{}, prefix, false)
 		if err != nil {
