@@ -55,6 +55,27 @@ All on a shared machine with 32 cores and Linux 7.3, whose load average was 100 
 In the last of those reloads the old program took 0.24 s to stop, and the new one 0.33 s to open its store and join the overlay. The other 0.8 s restored the tables,
 on one goroutine. That could overlap the start of the other services.
 
+## An independent test
+
+An independent tester (a model) used programs of its own on one ring member and four peers. About 28 processes on two mounts read, listed, mapped, saved in place and by rename, appended, locked and used SQLite.
+Kills came at random moments, also within a reload or a resumption.
+
+| Test | Result |
+|---|---|
+| 61 reloads and 50 kills | No stale, short or mixed read of a saved file, no repeated append and no second lock holder. [Synced lines of a log were lost](bugs/sync-acknowledges-lost-appends.md) |
+| 8 reloads and 69 kills after that fix | No violation, with 5,910 synced lines |
+| A `chmod`, a purge, and changed links and attributes during the gap | Seen on the mount, in a pinned mount and under `.pumalo/at`; the purge also in a task |
+| Stale saves; a lock that expires in the gap; a writer that is killed or closes in it | Refused, failed or listed, as documented |
+| Blender 3.4 with 60 small frames, plain and in `pumalo run`, through 13 reloads and then through 13 kills | Every frame equals that of an undisturbed render. A kill within the write of a frame would fail it |
+| A reload with the ring paused, or with every other node paused | It takes 3 s and 8 s. A descriptor and a small unsaved file go on |
+| A missing, empty, truncated or older program; three reloads at once | The peer goes on. Of the three, one reloads and the others fail |
+| Four kinds of damage to a journal; peer and keeper killed together; a start after a kill of the previous release | The peer starts and serves its mount. Records have no checksum, so damage that still decodes goes unnoticed |
+| 400 files created, locked and removed, with 4 reloads | The journal stays at 40 to 44 KiB |
+| SQLite in WAL mode at a kill | `synchronous=FULL` keeps every commit. `NORMAL` and `OFF` lose those since the last sync, which are listed, and the connection fails |
+
+It also found that [unsaved attributes block a reload](bugs/new-files-attributes-block-a-reload.md), and that [a stop within one can act as a crash](bugs/stop-within-a-reload-acts-as-a-crash.md).
+A peer that is not root reloads without a mount. With one it was not tested, because `/dev/fuse` was closed to other users.
+
 ## Open
 
 - Linux 6.1 and 5.14 were not tested. Nothing here is newer than 4.20, by the kernel's source as remembered.

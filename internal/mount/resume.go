@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -129,6 +130,8 @@ func listLostWrites(inheritance *fusechannel.Inheritance, partialAppends []journ
 		if input := lost.Write; input != nil {
 			added.Offset, added.Length, added.IsAppend = int64(input.Offset), int64(input.Size), input.Flags&unix.O_APPEND != 0
 			added.MayBeSkipped = input.WriteFlags&fuse.WRITE_CACHE == 0 && input.Flags&unix.O_DSYNC == 0
+			status, _ := process.ReadStatus(input.Pid) // A thread that has ended acknowledges nothing.
+			added.ProcessID = status.ProcessID
 		}
 		lostWrites = append(lostWrites, added)
 	}

@@ -70,9 +70,12 @@ func RequestReload(ctx context.Context, socketPath string) error {
 		connection, err = net.Dial("unix", address)
 		return err
 	})
-	if errors.Is(err, os.ErrPermission) {
+	switch {
+	case errors.Is(err, os.ErrPermission):
 		return errkind.AccessDenied.Errorf("only root and the peer's own user may reload the peer at %q", socketPath)
-	} else if err != nil {
+	case err != nil && keeper.IsExpectingPeer(socketPath):
+		return errkind.Unavailable.Errorf("the peer at %q is already reloading, or its mounts await its start after a crash", socketPath)
+	case err != nil:
 		return errkind.Unavailable.Errorf("no peer that can reload is running at %q; start or restart it: %w", socketPath, errors.Unwrap(err))
 	}
 	defer connection.Close()

@@ -24,6 +24,10 @@ const (
 
 // Close is one close of a descriptor, duplicates and inherited ones included. lockOwnerID is the closing process's.
 func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) error {
+	return cmp.Or(h.closeDescriptor(ctx, caller, lockOwnerID), h.takeLostAppendsError(caller.ProcessID))
+}
+
+func (h *Handle) closeDescriptor(ctx context.Context, caller Caller, lockOwnerID uint64) error {
 	f, t := h.file, h.file.table
 	logErr := cmp.Or(h.saveWAL(ctx, lockOwnerID), h.prepareLocksForClose(ctx, caller, lockOwnerID))
 	if !h.isWritable() && f.findLock(lockOwner{id: lockOwnerID}) == nil {
@@ -260,7 +264,7 @@ func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 	}
 	err := f.saveOwnWrites(ctx, caller.ProcessID, synced...)
 	h.acknowledgeCreate(ctx)
-	return cmp.Or(h.failure, err, f.group.commitEmptyLocked(ctx))
+	return cmp.Or(h.failure, err, f.group.commitEmptyLocked(ctx), h.takeLostAppendsError(caller.ProcessID))
 }
 
 // Release ends the handle, after its last close or munmap has returned. Its failures reach only the caller's log and the
@@ -370,8 +374,11 @@ func (t *Table) savePlacedFile(ctx context.Context, writer *process, identity id
 	t.mu.Lock()
 	group := t.groups[identity]
 	isUnsaved := group != nil && slices.ContainsFunc(group.files, func(file *File) bool { return file.openState != nil && file.state.HasUnsavedContent })
+	hasLostWrites := group != nil && slices.ContainsFunc(group.files, func(file *File) bool { return file.hasLostWritesOfLocked(writer) })
 	t.mu.Unlock()
-	if !isUnsaved {
+	if hasLostWrites {
+		return errWritesLost
+	} else if !isUnsaved {
 		return nil
 	}
 	if err := check(); err != nil {

@@ -48,6 +48,8 @@ type journalState struct {
 	guards, mainThreadGuards []*heldLock
 	// hasMoved reports that the content has changed since the first open, so that the kernel's pages may be awaiting an invalidation.
 	hasMoved bool
+	// appenderIDs are the processes with pending appends. lostAppenderIDs have lost appends to a log, and have had no error yet.
+	appenderIDs, lostAppenderIDs []uint32
 }
 
 // codeRecord takes the identity of the File, which is zero when it decodes.
@@ -70,6 +72,8 @@ func (f *File) codeRecord(c *journal.Codec, identity *id.Identity) {
 	journal.CodeIntegers(c, &saved.writerHandleID)
 	codeLockReferences(c, &saved.guards)
 	codeLockReferences(c, &saved.mainThreadGuards)
+	journal.CodeIntegerSlice(c, &saved.appenderIDs)
+	journal.CodeIntegerSlice(c, &saved.lostAppenderIDs)
 }
 
 func (f *File) saveRecordLocked() {
@@ -82,12 +86,12 @@ func (f *File) saveRecordLocked() {
 // updateLossLocked needs editMu too.
 func (f *File) updateLossLocked() {
 	saved := &f.journalState
-	saved.loss, saved.writerHandleID, saved.guards, saved.mainThreadGuards = lossNone, 0, nil, nil
+	saved.loss, saved.writerHandleID, saved.guards, saved.mainThreadGuards, saved.appenderIDs = lossNone, 0, nil, nil, nil
 	if f.editor != nil || f.hasLostWrites {
 		saved.loss = lossOfView
 	}
 	if pending := f.appends; pending != nil {
-		saved.loss, saved.writerHandleID = lossOfWrites, pending.handles[0].id
+		saved.loss, saved.writerHandleID, saved.appenderIDs = lossOfWrites, pending.handles[0].id, slices.Clone(pending.writerIDs)
 		saved.guards = slices.DeleteFunc(slices.Clone(pending.guards), func(guard *heldLock) bool { return !slices.Contains(guard.guardedFiles, f) })
 		if f.editor == nil && !slices.ContainsFunc(pending.handles, func(handle *Handle) bool { return !handle.writesLog() }) {
 			saved.loss = lossOfLogAppends

@@ -21,7 +21,10 @@ import (
 // maxConcurrentLoads bounds the open Files whose root blocks Resume loads at once.
 const maxConcurrentLoads = 256
 
-var errWritesLost = errkind.Unavailable.Errorf("the peer's process has ended while the file had unsaved writes; open the file again")
+var (
+	errWritesLost  = errkind.Unavailable.Errorf("the peer's process has ended while the file had unsaved writes; open the file again")
+	errAppendsLost = errkind.OutcomeUnknown.Errorf("the peer's process has ended while the log had unsaved appends, which may be missing")
+)
 
 // Inheritance is what the kernel knows of the Files of an earlier process.
 type Inheritance struct {
@@ -37,6 +40,7 @@ type Inheritance struct {
 // LostWrite is a change of content whose request cannot be repeated.
 type LostWrite struct {
 	HandleID       uint64
+	ProcessID      uint32
 	Offset, Length int64
 	// MayBeSkipped marks a write that is neither mapped nor synchronous. Resume sets IsSkipped if it belongs to the gap of a log.
 	MayBeSkipped, IsAppend, IsSkipped bool
@@ -246,7 +250,7 @@ func (h *Handle) recordLostWrite(lost *LostWrite) {
 	isSequential := h.isLog && (h.logOffset == lost.Offset || h.logOffset == end)
 	lost.IsSkipped = lost.MayBeSkipped && saved.loss <= lossOfLogAppends && h.failure == nil && h.writesLog() && (lost.IsAppend || isSequential)
 	if saved.loss, saved.writerHandleID = lossOfWrites, h.id; lost.IsSkipped {
-		saved.loss, h.logOffset = lossOfLogAppends, end
+		saved.loss, h.logOffset, saved.appenderIDs = lossOfLogAppends, end, appendMissing(saved.appenderIDs, lost.ProcessID)
 	}
 }
 
@@ -284,6 +288,9 @@ func (r *resumption) reopenFile(ctx context.Context, f *File, unsaved *handover)
 		saved.loss = lossNone
 	} else if saved.loss >= lossOfView || err != nil {
 		f.failHandlesLocked()
+	}
+	if saved.loss == lossOfLogAppends {
+		saved.lostAppenderIDs = appendMissing(saved.lostAppenderIDs, saved.appenderIDs...)
 	}
 	if saved.loss != lossNone {
 		r.failGuardsLocked(append(saved.guards, slices.DeleteFunc(saved.mainThreadGuards, func(guard *heldLock) bool {
@@ -367,6 +374,30 @@ func (t *Table) takeLostWritesError(held *heldLock) error {
 	}
 	held.hasLostWrites = false
 	return errWritesLost
+}
+
+// takeLostAppendsError fails, once, the close or sync by which processID would have acknowledged appends that are lost.
+func (h *Handle) takeLostAppendsError(processID uint32) error {
+	f := h.file
+	if !h.isWritable() {
+		return nil
+	}
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	if f.openState == nil || !slices.Contains(f.journalState.lostAppenderIDs, processID) {
+		return nil
+	}
+	f.journalState.lostAppenderIDs = deleteValue(f.journalState.lostAppenderIDs, processID)
+	f.saveRecordLocked()
+	return errAppendsLost
+}
+
+// hasLostWritesOfLocked reports whether writer or an ancestor has written through a handle that a crash has failed, and has
+// not closed that since.
+func (f *File) hasLostWritesOfLocked(writer *process) bool {
+	return f.openState != nil && f.hasLostWrites && f.hasHandleLocked(func(handle *Handle) bool {
+		return handle.hasWritten && !handle.wasClosed && handle.credentials.UID == writer.bases.owner.uid && writer.isOrDescendsFrom(handle.opener)
+	})
 }
 
 func (h *Handle) listLostWrites() {

@@ -44,12 +44,14 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
 | 3 | [`linkat` of a descriptor can get `ENOENT` after a local rename over the file has raced with another workstation's `link`](link-through-descriptor-misses-a-name.md) |
 | 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's mode or owner](long-publish-starves.md) |
+| 3 | [A reload is refused while a new file that was never saved has changed attributes](new-files-attributes-block-a-reload.md) |
 | 3 | [`make` on another workstation can keep a stale target, if the writer of its source has called `fstat` and closes much later](observed-time-precedes-the-commit.md) |
 | 3 | [After the restore of a backup from before the purge of a directory, every purge exits with code 6 and erases nothing until that directory's files have expired](purge-fails-after-restoring-a-purged-directory.md) |
 | 3 | [A purge exits 1 and leaves the blocks that its peers have also stored for a trial ring or an earlier cluster](purge-keeps-blocks-of-another-ring.md) |
 | 3 | [Blocking readers that each hold another range of the file can starve a waiting writer](readers-of-another-range-starve-a-writer.md) |
 | 3 | [`rmdir` or `rename` can wait 30 s and get `EIO` after a short outage, beside local changes below its directory](removal-times-out-beside-a-detached-change.md) |
 | 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
+| 3 | [`SIGTERM` at the instant at which a reload executes the new program acts as a crash](stop-within-a-reload-acts-as-a-crash.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
 | 3 | [Two users on one workstation whose worker threads leave writes unsaved after a whole-file `fcntl` lock get `ESTALE` at the later `close`](unsaved-writes-of-two-users-conflict.md) |
@@ -154,6 +156,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A stale save by exchange, under a lock, through a replaced directory or across a restart overwrote a colleague's with no trace](stale-save-is-silent.md) |
 | 1 | [A writer of over 262,144 separate ranges overwrote another process's bytes between them, and many writers took memory without a limit](strided-writes-overwrite-gaps.md) |
 | 1 | [A peer that was suspended during a ring restore kept serving lost versions, and hid later saves](suspended-peer-serves-lost-versions.md) |
+| 1 | [After a crash of the peer, `fsync` and `close` of a log succeeded although its appends were lost](sync-acknowledges-lost-appends.md) |
 | 1 | [`publish` and `import` replaced saves made while they ran, and an import could continue in another directory](transfer-resolves-base-and-path-again.md) |
 | 1 | [`import` and `export` skipped a changed file of equal size and modification time](transfer-skips-changed-file.md) |
 | 1 | [A file on absent substitutes counted as lost, and `rm -r` removed it as such](unreachable-block-counts-as-lost.md) |

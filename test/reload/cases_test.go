@@ -76,10 +76,35 @@ assert read_file(A + "/edited") == b"old" and not os.path.exists(A + "/created")
 assert_errno(errno.ESTALE, os.pread, edited, 10, 0)
 for descriptor in (created, edited):
     assert_errno(errno.EIO, os.write, descriptor, b"rest"); assert_errno(errno.EIO, os.close, descriptor)
-os.write(idle, b"new"); os.close(idle); os.write(log, b"later\n"); os.close(log)
+os.write(idle, b"new"); os.close(idle); os.write(log, b"later\n")
+try: os.close(log); assert read_file(B + "/job.log") == b"saved\ngap\nlater\n"
+except OSError as error: assert error.errno == errno.EIO, error
 assert read_file(B + "/edited") == b"old" and not os.path.exists(B + "/created") and read_file(B + "/idle") == b"new"
 assert read_file(B + "/job.log") in (b"saved\nlater\n", b"saved\ngap\nlater\n")
 wait_for_conflicts("/created", "/edited")`,
+
+	"a sync or close of a log fails once if its appends are lost": `
+logs = [os.open(f"{A}/{index}.log", os.O_WRONLY | os.O_CREAT | flags) for index, flags in enumerate((os.O_APPEND, os.O_TRUNC, os.O_APPEND))]
+for log in logs: os.write(log, b"saved\n"); os.fsync(log)
+for log in logs: os.write(log, b"gap\n")
+crash_peer(); reload_peer()
+for index, (log, acknowledge) in enumerate(zip(logs, (os.fsync, os.fsync, os.close))):
+    try: acknowledge(log); assert read_file(f"{B}/{index}.log") == b"saved\ngap\n"
+    except OSError as error: assert error.errno == errno.EIO, error
+for index, log in enumerate(logs[:2]):
+    os.write(log, b"later\n"); os.close(log)
+    assert read_file(f"{B}/{index}.log") in (b"saved\nlater\n", b"saved\ngap\nlater\n")`,
+
+	"a writer cannot link or rename a file whose writes are lost": `
+save_file(B + "/good", b"good"); save_file(B + "/reused", b"leftover")
+created, reused = os.open(A + "/created", os.O_WRONLY | os.O_CREAT | os.O_EXCL), os.open(A + "/reused", os.O_WRONLY | os.O_TRUNC)
+for descriptor in (created, reused): os.write(descriptor, b"new")
+crash_peer()
+assert_errno(errno.EIO, os.link, A + "/created", A + "/linked"); assert_errno(errno.EIO, os.rename, A + "/reused", A + "/good")
+assert read_file(B + "/good") == b"good" and not os.path.exists(B + "/linked")
+assert_errno(errno.EIO, os.close, reused)
+save_file(A + "/reused", b"again"); os.rename(A + "/reused", A + "/good")
+assert read_file(B + "/good") == b"again"`,
 
 	"stale saves are refused": `
 for restart_peer in (reload_peer, crash_peer):

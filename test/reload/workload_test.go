@@ -390,7 +390,7 @@ func (w *workload) holdRecordLock() error {
 	return errors.Join(setLock(own, unix.F_OFD_SETLK, unix.F_UNLCK), setLock(other, unix.F_OFD_SETLKW, unix.F_WRLCK), setLock(other, unix.F_OFD_SETLK, unix.F_UNLCK))
 }
 
-// writeLog keeps one descriptor, on which no call may fail. A kill may cost the lines since the last sync.
+// writeLog keeps one descriptor, on which no write may fail. A kill may cost the lines since the last sync, if the next one fails.
 func (w *workload) writeLog(ctx context.Context, file *os.File) error {
 	const linesPerSync = 20
 	var mayBeLost []bool // for each sync
@@ -402,10 +402,11 @@ func (w *workload) writeLog(ctx context.Context, file *os.File) error {
 			}
 			time.Sleep(time.Millisecond)
 		}
-		if err := file.Sync(); err != nil {
+		err := file.Sync()
+		if err != nil && (!errors.Is(err, unix.EIO) || !w.wasKilledSince(startPhase)) {
 			return err
 		}
-		mayBeLost = append(mayBeLost, w.wasKilledSince(startPhase))
+		mayBeLost = append(mayBeLost, err != nil)
 	}
 	log, err := os.ReadFile(w.other + "/render.log")
 	return errors.Join(err, checkAppends(string(log), len(mayBeLost)*linesPerSync, func(number int) bool { return mayBeLost[(number-1)/linesPerSync] }))
