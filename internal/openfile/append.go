@@ -34,6 +34,7 @@ type appendBuffer struct {
 	handles   []*Handle
 	author    author
 	writerIDs []uint32
+	appenders []appender
 	guards    []*heldLock
 	timer     *time.Timer
 	// isStalled is set once a commit has failed and will be repeated. wasRead is set once a reader has seen data all the same.
@@ -258,6 +259,7 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 	pending := f.appends
 	pending.data, pending.author = append(pending.data, data...), author{writer, h.credentials}
 	pending.handles, pending.writerIDs = appendMissing(pending.handles, h), appendMissing(pending.writerIDs, writer.id)
+	pending.appenders = appendMissing(pending.appenders, appender{h.id, writer.id})
 	if h.hasAppended = true; h.replacedOutput != nil {
 		h.replacedOutput.lastWriterID = writer.id
 	}

@@ -48,8 +48,14 @@ type journalState struct {
 	guards, mainThreadGuards []*heldLock
 	// hasMoved reports that the content has changed since the first open, so that the kernel's pages may be awaiting an invalidation.
 	hasMoved bool
-	// appenderIDs are the processes with pending appends. lostAppenderIDs have lost appends to a log, and have had no error yet.
-	appenderIDs, lostAppenderIDs []uint32
+	// appenders have pending appends. lostAppenders have lost appends to a log, and have had no error yet.
+	appenders, lostAppenders []appender
+}
+
+// appender is a process that has appended through a handle. A handleID of zero stands for any handle.
+type appender struct {
+	handleID  uint64
+	processID uint32
 }
 
 // codeRecord takes the identity of the File, which is zero when it decodes.
@@ -72,8 +78,12 @@ func (f *File) codeRecord(c *journal.Codec, identity *id.Identity) {
 	journal.CodeIntegers(c, &saved.writerHandleID)
 	codeLockReferences(c, &saved.guards)
 	codeLockReferences(c, &saved.mainThreadGuards)
-	journal.CodeIntegerSlice(c, &saved.appenderIDs)
-	journal.CodeIntegerSlice(c, &saved.lostAppenderIDs)
+	for _, appenders := range []*[]appender{&saved.appenders, &saved.lostAppenders} {
+		journal.CodeSlice(c, appenders, func(coded *appender) {
+			journal.CodeIntegers(c, &coded.handleID)
+			journal.CodeIntegers(c, &coded.processID)
+		})
+	}
 }
 
 func (f *File) saveRecordLocked() {
@@ -86,12 +96,12 @@ func (f *File) saveRecordLocked() {
 // updateLossLocked needs editMu too.
 func (f *File) updateLossLocked() {
 	saved := &f.journalState
-	saved.loss, saved.writerHandleID, saved.guards, saved.mainThreadGuards, saved.appenderIDs = lossNone, 0, nil, nil, nil
+	saved.loss, saved.writerHandleID, saved.guards, saved.mainThreadGuards, saved.appenders = lossNone, 0, nil, nil, nil
 	if f.editor != nil || f.hasLostWrites {
 		saved.loss = lossOfView
 	}
 	if pending := f.appends; pending != nil {
-		saved.loss, saved.writerHandleID, saved.appenderIDs = lossOfWrites, pending.handles[0].id, slices.Clone(pending.writerIDs)
+		saved.loss, saved.writerHandleID, saved.appenders = lossOfWrites, pending.handles[0].id, slices.Clone(pending.appenders)
 		saved.guards = slices.DeleteFunc(slices.Clone(pending.guards), func(guard *heldLock) bool { return !slices.Contains(guard.guardedFiles, f) })
 		if f.editor == nil && !slices.ContainsFunc(pending.handles, func(handle *Handle) bool { return !handle.writesLog() }) {
 			saved.loss = lossOfLogAppends

@@ -250,7 +250,7 @@ func (h *Handle) recordLostWrite(lost *LostWrite) {
 	isSequential := h.isLog && (h.logOffset == lost.Offset || h.logOffset == end)
 	lost.IsSkipped = lost.MayBeSkipped && saved.loss <= lossOfLogAppends && h.failure == nil && h.writesLog() && (lost.IsAppend || isSequential)
 	if saved.loss, saved.writerHandleID = lossOfWrites, h.id; lost.IsSkipped {
-		saved.loss, h.logOffset, saved.appenderIDs = lossOfLogAppends, end, appendMissing(saved.appenderIDs, lost.ProcessID)
+		saved.loss, h.logOffset, saved.appenders = lossOfLogAppends, end, appendMissing(saved.appenders, appender{h.id, lost.ProcessID})
 	}
 }
 
@@ -290,7 +290,9 @@ func (r *resumption) reopenFile(ctx context.Context, f *File, unsaved *handover)
 		f.failHandlesLocked()
 	}
 	if saved.loss == lossOfLogAppends {
-		saved.lostAppenderIDs = appendMissing(saved.lostAppenderIDs, saved.appenderIDs...)
+		for _, lost := range saved.appenders {
+			saved.lostAppenders = appendMissing(saved.lostAppenders, lost, appender{processID: lost.processID})
+		}
 	}
 	if saved.loss != lossNone {
 		r.failGuardsLocked(append(saved.guards, slices.DeleteFunc(saved.mainThreadGuards, func(guard *heldLock) bool {
@@ -376,7 +378,8 @@ func (t *Table) takeLostWritesError(held *heldLock) error {
 	return errWritesLost
 }
 
-// takeLostAppendsError fails, once, the close or sync by which processID would have acknowledged appends that are lost.
+// takeLostAppendsError fails the first close or sync by a process whose appends are lost, and its first through each handle
+// that has made them.
 func (h *Handle) takeLostAppendsError(processID uint32) error {
 	f := h.file
 	if !h.isWritable() {
@@ -384,10 +387,13 @@ func (h *Handle) takeLostAppendsError(processID uint32) error {
 	}
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	if f.openState == nil || !slices.Contains(f.journalState.lostAppenderIDs, processID) {
+	isCaller := func(lost appender) bool {
+		return lost.processID == processID && (lost.handleID == h.id || lost.handleID == 0)
+	}
+	if f.openState == nil || !slices.ContainsFunc(f.journalState.lostAppenders, isCaller) {
 		return nil
 	}
-	f.journalState.lostAppenderIDs = deleteValue(f.journalState.lostAppenderIDs, processID)
+	f.journalState.lostAppenders = slices.DeleteFunc(f.journalState.lostAppenders, isCaller)
 	f.saveRecordLocked()
 	return errAppendsLost
 }

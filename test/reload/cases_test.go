@@ -95,6 +95,15 @@ for index, log in enumerate(logs[:2]):
     os.write(log, b"later\n"); os.close(log)
     assert read_file(f"{B}/{index}.log") in (b"saved\nlater\n", b"saved\ngap\nlater\n")`,
 
+	"each descriptor of a log reports its own lost appends": `
+logs = {line: os.open(A + "/shared.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND) for line in (b"first\n", b"second\n")}
+for line, log in logs.items(): os.write(log, line)
+crash_peer()
+for line, log in logs.items():
+    try: os.fsync(log); assert line in read_file(B + "/shared.log")
+    except OSError as error: assert error.errno == errno.EIO, error
+for log in logs.values(): os.close(log)`,
+
 	"a writer cannot link or rename a file whose writes are lost": `
 save_file(B + "/good", b"good"); save_file(B + "/reused", b"leftover")
 created, reused = os.open(A + "/created", os.O_WRONLY | os.O_CREAT | os.O_EXCL), os.open(A + "/reused", os.O_WRONLY | os.O_TRUNC)
