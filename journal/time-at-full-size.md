@@ -338,3 +338,14 @@ A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in
 | Its just-published loads, median | 289, 301, 269 | 351, 382, 353 | 465, 409, 374 |
 
 The large read is now 8% slower than at 62e90e5, and the small shot still 18% at the median and 29% at the p99.
+
+| A later series, on a noisier host | 62e90e5 | 09a6c75 |
+|---|---|---|
+| The small shot through `pumalo run`, median ms: cold; the next frame | 75, 74, 82; 45, 49, 49 | 107, 95, 103; 56, 58, 59 |
+| Ring commits, thousands a second; their p99 in ms | 208, 210, 182; 20, 23, 23 | 227, 220, 208; 34, 26, 31 |
+| Those commits beside 500 followers on the same cores | | 215, 154, 164 |
+| A follower's delay, median/p99 in ms | | 26/73, 28/57, 27/70 |
+| Linearizable reads, thousands a second | 815, 1,169, 714 | 1,240, 1,214, 855 |
+| Write pause after the leader is killed, the longer of two | 62, 58, 63 | 62, 73, 69 |
+
+`pumalo run` starts in a package initializer, which must precede the slow ones. Its one call of the keeper's package had made it wait for those of protobuf and Prometheus. That call now has a package of its own, and a test lists the dependencies.

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/keeper/journal"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 )
 
 // restartInterval separates the attempts to replace a keeper that has died.
@@ -106,7 +107,7 @@ func (c *Client) ensureStartedLocked() error {
 
 // dialKeeper returns nil if no keeper runs.
 func dialKeeper(socketPath string) (socket *net.UnixConn, err error) {
-	err = WithShortAddress(socketPath+socketSuffix, func(address string) (err error) {
+	err = WithShortAddress(socketPath+presence.SocketSuffix, func(address string) (err error) {
 		socket, err = net.DialUnix(socketNetwork, nil, &net.UnixAddr{Name: address})
 		return err
 	})
@@ -121,17 +122,12 @@ func dialKeeper(socketPath string) (socket *net.UnixConn, err error) {
 	return socket, nil
 }
 
-// IsExpectingPeer reports whether the peer at socketPath has a keeper, so that the absence of that peer is only a pause.
-func IsExpectingPeer(socketPath string) bool {
-	return unix.Access(socketPath+socketSuffix, unix.F_OK) == nil
-}
-
 // EndMounts makes the keeper of the peer at socketPath exit, if there is one, so that calls on its mounts fail with ENOTCONN.
 // That peer must have ended.
 func EndMounts(socketPath string) error {
 	socket, err := dialKeeper(socketPath)
 	if socket == nil && err == nil {
-		return os.RemoveAll(socketPath + socketSuffix) // A keeper that was killed has left it.
+		return os.RemoveAll(socketPath + presence.SocketSuffix) // A keeper that was killed has left it.
 	} else if err != nil {
 		return err
 	}
@@ -172,7 +168,7 @@ func (c *Client) addConnectionLocked(device int, state *journal.Journal) *Connec
 
 // startProcessLocked gives the socket's name to the new keeper only once that has every connection.
 func (c *Client) startProcessLocked() error {
-	return WithShortAddress(c.config.SocketPath+socketSuffix, func(address string) error {
+	return WithShortAddress(c.config.SocketPath+presence.SocketSuffix, func(address string) error {
 		temporaryAddress := address + ".new"
 		_ = os.Remove(temporaryAddress) // Listen reports a file that is still there.
 		listener, err := net.ListenUnix(socketNetwork, &net.UnixAddr{Name: temporaryAddress})
@@ -312,7 +308,7 @@ func (c *Client) Stop() error {
 	defer c.mu.Unlock()
 	c.isStopping = true
 	c.sendLocked(message{kind: typeStopping})
-	return os.RemoveAll(c.config.SocketPath + socketSuffix)
+	return os.RemoveAll(c.config.SocketPath + presence.SocketSuffix)
 }
 
 // TakeConnections returns, once, the connections of the previous peer whose journal has a record of kind that matches. The

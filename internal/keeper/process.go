@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/keeper/journal"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 )
 
 // A thread that drops pages or entries waits, uninterruptibly, for other requests of the mount, and so does one that makes a
@@ -99,7 +100,7 @@ func runProcess(socketPath, timeoutText string) error {
 		return nil // The exit waits for the notifications, which the next peer unblocks.
 	}
 	if !p.isStopping.Load() { // Otherwise the peer has removed it, and the name may be the next keeper's.
-		_ = os.Remove(socketPath + socketSuffix) // It only tells commands to wait.
+		_ = os.Remove(socketPath + presence.SocketSuffix) // It only tells commands to wait.
 	}
 	p.failRequestsWhile(func(held *heldConnection) bool { return held.notificationCount.Load() > 0 })
 	for _, held := range p.listConnections() {

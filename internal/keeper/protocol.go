@@ -19,7 +19,6 @@ const (
 	// ProtocolVersion is that of the messages between a keeper and the next peer.
 	ProtocolVersion = 1
 
-	socketSuffix      = ".keeper"
 	socketNetwork     = "unixpacket"
 	messageHeaderSize = 18
 	// maxMessageSize fits a notification with a name.

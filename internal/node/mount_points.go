@@ -5,6 +5,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/keeper"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -26,7 +27,7 @@ func BlockMountPoint(config *Config) error {
 // newRingObserver returns the peer's ringclient.Config.OnRingFound. The mounts of an earlier process may show versions that a
 // restored ring has lost, although this process has observed no commit.
 func (p *process) newRingObserver() func(*ringpb.Membership) {
-	hasEarlierMounts, known := keeper.IsExpectingPeer(p.config.Peer.Socket), p.addresses.getKnownRing()
+	hasEarlierMounts, known := presence.IsExpectingPeer(p.config.Peer.Socket), p.addresses.getKnownRing()
 	return func(found *ringpb.Membership) {
 		if hasEarlierMounts && found.Supersedes(known) {
 			p.abort(ErrRingReplaced)

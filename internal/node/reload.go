@@ -18,6 +18,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/keeper"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
@@ -73,7 +74,7 @@ func RequestReload(ctx context.Context, socketPath string) error {
 	switch {
 	case errors.Is(err, os.ErrPermission):
 		return errkind.AccessDenied.Errorf("only root and the peer's own user may reload the peer at %q", socketPath)
-	case err != nil && keeper.IsExpectingPeer(socketPath):
+	case err != nil && presence.IsExpectingPeer(socketPath):
 		return errkind.Unavailable.Errorf("the peer at %q is already reloading, or its mounts await its start after a crash", socketPath)
 	case err != nil:
 		return errkind.Unavailable.Errorf("no peer that can reload is running at %q; start or restart it: %w", socketPath, errors.Unwrap(err))

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/keeper"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/testcluster"
@@ -311,6 +312,6 @@ func TestKeeperEndsTheMountAfterTheTimeout(t *testing.T) {
 	assert.Error(t, read())
 	assert.GreaterOrEqual(t, time.Since(killTime), timeout)
 	waitForKeepers(t, c, func(processIDs []int) bool { return len(processIDs) == 0 })
-	assert.False(t, keeper.IsExpectingPeer(config.Peer.Socket))
+	assert.False(t, presence.IsExpectingPeer(config.Peer.Socket))
 	assert.ErrorIs(t, read(), syscall.ENOTCONN)
 }

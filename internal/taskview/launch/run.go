@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/keeper"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
@@ -102,7 +102,7 @@ func Run(options Options) error {
 // waitThroughPause waits, for at most timeout, while the peer at socketPath is being reloaded or started again.
 func waitThroughPause(socketPath string, timeout time.Duration) {
 	const pollInterval = 10 * time.Millisecond
-	for deadline := time.Now().Add(timeout); keeper.IsExpectingPeer(socketPath) && time.Now().Before(deadline); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(timeout); presence.IsExpectingPeer(socketPath) && time.Now().Before(deadline); time.Sleep(pollInterval) {
 		connection, err := connect(socketPath)
 		if err == nil {
 			_ = unix.Close(connection.descriptor) // Nothing was sent.
