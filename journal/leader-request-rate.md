@@ -86,6 +86,6 @@ The first version tried the next relay 20 ms after each failure, and kept a rela
 probed all members. And a rolling restart would have left all clients on one or two followers. The pause now grows, and the choice expires.
 
 Real processes, with the rates multiplied so that 16 mounts use relays: 28,800 saves, while a follower, three peers and the leader were paused in turn for 3-4 s, and then the next leader and a peer were killed.
-None failed, no read was wrong, and they took 28/469 ms (p50/p99), at most 751. That is one run. The gain at a loaded leader has not been measured here.
+None failed, no read was wrong, and they took 28/469 ms (p50/p99), at most 751. That is one run. The gain at a loaded leader is not shown: [the run on 245 machines](time-at-full-size.md#relays-owners-and-tiles-on-245-machines) had a starved ring, and slower saves than before the relays.
 
 An independent tester (a model) [relayed every small request](directory-owners.md#an-independent-test) under faults and in rolling upgrades, and found no wrong answer. The simulation's own seeds have too few clients to use a relay.

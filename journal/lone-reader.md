@@ -23,7 +23,7 @@ The traces are of `dd bs=1M` on a restarted peer with empty caches, on a machine
 | Ranges that are 2 MiB or more ahead are proposed on another goroutine | It takes 72 ms for each GiB out of the READs |
 | A reader spins beside a large READ unless a handler has blocked | Not measured by itself |
 
-The last two were not timed on a quiet machine, so it is unknown how much of the loss remains.
+With the last two, a quiet machine read 2 GiB in 1,512-1,581 ms instead of 1,770-1,864, where 62e90e5 takes [1,354-1,447](time-at-full-size.md#one-machine).
 
 ## Wrong guesses
 

@@ -33,7 +33,7 @@ Most loads waited at 20-90 lookups, and four at 190-450: **at every file**. A bu
 | The lasting mark | A fake tree: missed lookups of 200 written files | 200 | Under 30 |
 | The queue | Not measured by itself | | |
 
-With all of them, one run at a load average of 250 still had 3,870 missed lookups. So they remove the worst loads, and have not been shown to close the gap. They were not timed on a quiet machine.
+With all of them, one run at a load average of 250 still had 3,870 missed lookups. So they remove the worst loads, and have not been shown to close the gap. On a quiet machine the p99 then fell from 574-775 to 483-574 ms, where 62e90e5 takes [363-396](time-at-full-size.md#one-machine).
 
 ## What remains
 
