@@ -349,3 +349,13 @@ The large read is now 8% slower than at 62e90e5, and the small shot still 18% at
 | Write pause after the leader is killed, the longer of two | 62, 58, 63 | 62, 73, 69 |
 
 `pumalo run` starts in a package initializer, which must precede the slow ones. Its one call of the keeper's package had made it wait for those of protobuf and Prometheus. That call now has a package of its own, and a test lists the dependencies.
+
+| With that, on a quiet machine; three alternating runs | 62e90e5 | 5af6bc0 |
+|---|---|---|
+| The small shot through `pumalo run`, median ms: cold; the next frame | 114, 75, 71; 49, 40, 42 | 80, 84, 83; 48, 50, 49 |
+| The pause with 100,000 known files, s: a reload; a kill and a start | | 0.83, 0.92, 0.86; 0.56, 0.63, 0.57 |
+| 1,000 peers: ready, s | 20, 18, 16 | 15, 16, 17 |
+| 30 s later: mean % of a core; MiB at p99 | 0.26, 0.24, 0.24; 47, 46, 46 | 0.23, 0.23, 0.24; 48, 48, 48 |
+| Their first small shots, median/p99 ms | 1,725/3,834, 1,230/2,371, 930/2,085 | 605/1,128, 846/1,329, 629/1,175 |
+
+The next frame is still about 7 ms slower, which we have not traced.

@@ -18,8 +18,8 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/keeper"
-	"github.com/pumalo/pumalo/internal/keeper/presence"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
+	"github.com/pumalo/pumalo/internal/keeper/presence"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
