@@ -73,3 +73,8 @@ The assertions on real time are promises of progress, so a longer wait for their
 
 A member stored its commit index only with the next entry, also at an orderly stop. So a minority restarted without its last commit. The test made two more commits to get around that, and failed
 whenever the reading peer had seen the last of those. A stopping member now stores the index, and the test no longer needs the extra commits.
+
+## A precondition that was left to chance
+
+`TestCrowdWithFaultyNeighbors` requires that each of three faulty neighbors was a source. All three had every file, so the readers could leave one unused: 3 of 9 runs beside other load failed on that. Each neighbor
+now has one file that the others lack, and the assertions are unchanged. In eight runs each healthy one then served at least 17 blocks, and the corrupt one missed at least 166. No independent tester has checked this change.

@@ -148,7 +148,11 @@ func (c *crowd) corruptCache(name string) bool {
 func TestCrowdWithFaultyNeighbors(t *testing.T) {
 	c := startCrowd(t, 7)
 	neighbors, readers := c.readers[:3], c.readers[3:] // One of the readers evicts its blocks within two files.
-	c.startLoads(neighbors, 0, fileCount)()
+	// Each neighbor has one file that the others lack, because readers may leave a source unused that has only what others have.
+	for index := range neighbors {
+		c.startLoads(neighbors[index:index+1], index, index+1)()
+	}
+	c.startLoads(neighbors, len(neighbors), fileCount)()
 	hasCorruptCache := c.corruptCache(corruptPeer)
 	c.startLoads(readers, 0, fileCount/2)()
 	for _, name := range []string{killedPeer, pausedPeer} {
