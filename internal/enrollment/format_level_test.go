@@ -74,7 +74,7 @@ func TestNodeOfThePreviousReleaseHoldsTheFormatLevelBack(t *testing.T) {
 		require.NoError(t, registerNode(t.Context(), ring, node, false))
 		level, _, err = raiseClusterLevel(t.Context(), ring)
 		require.NoError(t, err)
-		require.EqualValues(t, FormatLevelChangeFeed, level)
+		require.EqualValues(t, pki.MaxFormatLevel, level)
 	})
 }
 
