@@ -359,3 +359,7 @@ The large read is now 8% slower than at 62e90e5, and the small shot still 18% at
 | Their first small shots, median/p99 ms | 1,725/3,834, 1,230/2,371, 930/2,085 | 605/1,128, 846/1,329, 629/1,175 |
 
 The next frame is still about 7 ms slower, which we have not traced.
+
+## The relays' control run on 245 machines
+
+The questions: do the relays help or harm at 30,000 saves a second and in the peak, when one cluster alternates between them and direct calls? And where does a peer's CPU time go there? Fewer machines do not load the leader enough.
