@@ -103,9 +103,16 @@ func (e *environment) prepareMountWorkload(command *cobra.Command, options *benc
 			return &usageError{err}
 		}
 		options.Progress = e.stderr
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(maxBenchProcessors, benchProcessorsPerCore*runtime.NumCPU())))
-		defer debug.SetGCPercent(debug.SetGCPercent(400))
+		defer tuneRuntimeForBench()()
 		return run(command.Context(), mounts)
+	}
+}
+
+func tuneRuntimeForBench() (restore func()) {
+	processorCount, gcPercent := runtime.GOMAXPROCS(min(maxBenchProcessors, benchProcessorsPerCore*runtime.NumCPU())), debug.SetGCPercent(400)
+	return func() {
+		runtime.GOMAXPROCS(processorCount)
+		debug.SetGCPercent(gcPercent)
 	}
 }
 

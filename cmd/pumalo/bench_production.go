@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	registerWorkload(newCrowdCommand, newFarmCommand, newFramesCommand, newOverwritesCommand)
+	registerWorkload(newCrowdCommand, newFarmCommand, newFramesCommand, newOverwritesCommand, newFeatureShotCommand, newFeatureTaskCommand)
 }
 
 const productionHelp = `
@@ -53,6 +53,29 @@ deadline peak: the saves of "bench overwrites" run too, for one task interval lo
 	})
 }
 
+func newFeatureShotCommand(env *environment) *cobra.Command {
+	return env.newProductionCommand(production.FeatureShot, &cobra.Command{
+		Short: "Read one new shot of a feature film whole, for several frames",
+		Long: `Feature-shot writes a shot on the last mount, and reads it on the first, once for each of --frames. At its full
+size it has 65,000 files, of which 96% are layers under 128 KB. A smaller one has fewer files. A load reads layers,
+textures and caches in turn, with three failed lookups and a stat for each file. The series of the frames after the
+first start with "next-". --prepare and --reuse-shots work as in "bench crowd".
+
+Before each frame the pages of the shot and of --evict-directories leave the page cache, as they would if the shot were
+larger than the memory. With one local directory as --mounts, the run therefore measures that disk.`,
+		Example: `  pumalo bench feature-shot --mounts /mnt/a,/mnt/b --shot-size 4GB --evict-directories /var/lib/pumalo/cache
+  pumalo bench feature-shot --mounts /scratch --shot-size 4GB`,
+	})
+}
+
+func newFeatureTaskCommand(env *environment) *cobra.Command {
+	return &cobra.Command{Use: "feature-task", Short: "Run one step of feature-shot --tasks", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			defer tuneRuntimeForBench()()
+			return production.RunTask(command.Context(), env.stdin, env.stdout)
+		}}
+}
+
 func newFramesCommand(env *environment) *cobra.Command {
 	return env.newProductionCommand(production.Frames, &cobra.Command{
 		Short: "Save frames from every mount into one directory, as fast as possible",
@@ -83,6 +106,11 @@ func (e *environment) newProductionCommand(workload production.Workload, command
 	flags.IntSliceVar(&config.ExcludedMachines, "exclude-machines", nil, "`indexes` of machines under faults, of which only wrong answers count")
 	flags.Var(byteCountFlag{&config.LinkRate, quantity.ParseRate}, "link-rate", "bytes per second of a machine's link, for the limits (default plain TCP's median)")
 	jsonPath := flags.String("json-file", "", "also write the report as JSON to this `path`")
+	var usesTasks bool
+	if workload == production.FeatureShot {
+		flags.BoolVar(&usesTasks, "tasks", false, "make each load a process, on Pumalo through \"pumalo run\"")
+		flags.StringSliceVar(&config.EvictedDirectories, "evict-directories", nil, "`directories`, such as the reader's disk cache, whose pages are dropped before each frame")
+	}
 	addMetricsFlag(command, &config.Options)
 	e.prepareMountWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) error {
 		if err := config.Validate(len(mounts)); err != nil {
@@ -90,6 +118,15 @@ func (e *environment) newProductionCommand(workload production.Workload, command
 		}
 		if config.OnlyPrepares && !flags.Changed("run-name") {
 			return newUsageError("--prepare needs --run-name, by which later runs find the shots")
+		}
+		if usesTasks {
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			config.GetTaskArguments = func(mount bench.Mount) []string {
+				return append(getRunArguments(program, mount), program, "bench", "feature-task")
+			}
 		}
 		config.PromisesAtomicSaves = isInPumaloMount
 		return production.Run(ctx, config, mounts, func(report *production.Report) error {
@@ -112,6 +149,10 @@ func addTrafficFlags(flags *pflag.FlagSet, t *production.Traffic) {
 		flags.Float64Var(&t.LockFileRate, "lock-file-rate", 0, "changes per second of a lock file in the shots' parent")
 		flags.BoolVar(&t.MeasuresTCP, "tcp", t.MeasuresTCP, "afterwards receive a task's bytes from eight successors over plain TCP")
 	}
+	if t.Workload == production.FeatureShot {
+		flags.IntVar(&t.ReaderCount, "readers", t.ReaderCount, "number of mounts that load the shot")
+		flags.IntVar(&t.FrameCount, "frames", t.FrameCount, "loads on each of them")
+	}
 	if t.Workload == production.Farm {
 		flags.DurationVar(&t.TaskInterval, "task-interval", t.TaskInterval, "time between the tasks of one mount")
 		flags.Float64Var(&t.SharedTileFraction, "shared-tiles", 0, "fraction of the tiles that all tasks of a shot share")
@@ -124,7 +165,7 @@ func addTrafficFlags(flags *pflag.FlagSet, t *production.Traffic) {
 	if t.Workload == production.Farm || t.Workload == production.Frames {
 		flags.Var(byteCountFlag{&t.FrameSize, quantity.ParseSize}, "frame-size", "size of a frame")
 	}
-	if t.Workload != production.Crowd {
+	if t.Workload != production.Crowd && t.Workload != production.FeatureShot {
 		flags.DurationVar(&t.Duration, "duration", t.Duration, "time during which operations start")
 	}
 	flags.DurationVar(&t.CheckInterval, "check-interval", t.CheckInterval, "time between a mount's saves or frames that another reads back at once")

@@ -73,10 +73,18 @@ func newShotTask(program string, mounts []bench.Mount, localIndex int) shotload.
 		return task
 	}
 	task.Directory = string(mounts[localIndex])
-	if _, socketPath, _ := translatePaths([]string{task.Directory}); isInPumaloMount(mounts[localIndex]) {
-		task.Arguments, task.IsPinned = append([]string{program, "run", "--socket", socketPath, "--"}, task.Arguments...), true
-	}
+	runArguments := getRunArguments(program, mounts[localIndex])
+	task.Arguments, task.IsPinned = append(runArguments, task.Arguments...), runArguments != nil
 	return task
+}
+
+// getRunArguments returns what precedes a command that runs as a task of mount, or nil if mount is not Pumalo's.
+func getRunArguments(program string, mount bench.Mount) []string {
+	if !isInPumaloMount(mount) {
+		return nil
+	}
+	_, socketPath, _ := translatePaths([]string{string(mount)})
+	return []string{program, "run", "--socket", socketPath, "--"}
 }
 
 func newShotTaskCommand(env *environment) *cobra.Command {

@@ -1,6 +1,7 @@
 package production
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,9 @@ const (
 	// LoadSeries ends with the caches, which are the last phase.
 	LoadSeries = "load"
 	// ColdPrefix starts the names of series that have only the tasks whose shot was new to their mount.
-	ColdPrefix     = "cold-"
+	ColdPrefix = "cold-"
+	// nextPrefix starts those of a FeatureShot's frames after the first.
+	nextPrefix     = "next-"
 	frameSeries    = "frame"
 	saveSeries     = "save"
 	lockFileSeries = "lock-file"
@@ -154,6 +157,20 @@ func (r *recorder) addError(series string, err error) {
 
 func (r *recorder) addWrongAnswer(failure bench.Failure, format string, arguments ...any) {
 	r.WrongAnswers.AddFailure(failure, "on %s, %s", r.name, fmt.Sprintf(format, arguments...))
+}
+
+// mergeRecords adds the records of another process, whose samples count from the same origin.
+func (r *recorder) mergeRecords(other records) {
+	r.Errors.Merge(cmp.Or(other.Errors, &bench.Recorder{}))
+	r.WrongAnswers.Merge(cmp.Or(other.WrongAnswers, &bench.Recorder{}))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for series, samples := range other.Samples {
+		r.Samples[series] = append(r.Samples[series], samples...)
+	}
+	for cause, count := range other.ErrorCounts {
+		r.ErrorCounts[cause] += count
+	}
 }
 
 // copyRecords returns the records so far. Calls that have timed out may continue to add wrong answers.

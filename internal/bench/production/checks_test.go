@@ -25,14 +25,14 @@ func newTestConfig(workload Workload) Config {
 // newTestWorkstation returns one whose run directory holds a shot.
 func newTestWorkstation(t *testing.T, config Config) (*workstation, *shot) {
 	w := newWorkstation(&config, "host", bench.Mount(t.TempDir()), 0)
-	s := newShot(w.getShotsDirectory()+"/a", config.ShotSize, rand.New(rand.NewPCG(1, 0)))
+	s := newShot(w.getShotsDirectory()+"/a", &productionShape, config.ShotSize, rand.New(rand.NewPCG(1, 0)))
 	require.NoError(t, w.mount.MakeDirectories(w.getShotsDirectory()))
 	require.NoError(t, writeShot(t.Context(), w.mount, s))
 	return w, s
 }
 
 func loadShot(t *testing.T, w *workstation, s *shot) bool {
-	return w.loader.runLoad(t.Context(), s.drawTask(w.Traffic, w.newRandom(taskStream)), time.Now(), true)
+	return w.loader.runLoad(t.Context(), s.drawTask(w.Traffic, w.newRandom(taskStream)), time.Now(), listSeriesPrefixes(true))
 }
 
 func TestLoadDetectsEachWrongAnswer(t *testing.T) {

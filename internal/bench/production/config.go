@@ -23,6 +23,8 @@ const (
 	Frames Workload = "frames"
 	// Overwrites is the saves of Farm alone.
 	Overwrites Workload = "overwrites"
+	// FeatureShot has some mounts read one new shot of a feature film whole, once for each frame.
+	FeatureShot Workload = "feature-shot"
 )
 
 // Order is the sequence in which a task reads the files of one kind.
@@ -60,6 +62,8 @@ type Traffic struct {
 	ReadSize    int64
 	Order       Order
 	UsesMapping bool
+	// ReaderCount mounts load a FeatureShot, FrameCount times each.
+	ReaderCount, FrameCount int
 	// SharedTileFraction of the tiles are the same for all tasks of a shot.
 	SharedTileFraction float64
 	// LockFileRate is the changes per second of a file in the shots' parent directory.
@@ -90,6 +94,10 @@ type Config struct {
 	LinkRate int64
 	// ExcludedMachines are indexes of machines of which the report counts only the wrong answers.
 	ExcludedMachines []int
+	// EvictedDirectories hold further files, such as a disk cache, whose pages are dropped before each load of a FeatureShot.
+	EvictedDirectories []string
+	// GetTaskArguments, if not nil, makes each load of a FeatureShot a process, which must call RunTask.
+	GetTaskArguments func(bench.Mount) []string
 	// PromisesAtomicSaves, if not nil, can imply RequireAtomicSaves. It may hang if the mount does.
 	PromisesAtomicSaves func(bench.Mount) bool
 }
@@ -109,11 +117,16 @@ func NewConfig(workload Workload) Config {
 		traffic.FrameSize = 64 << 10
 	case Overwrites:
 		traffic.SaveRate = 30_000
+	case FeatureShot:
+		traffic.ShotCount, traffic.MeasuresTCP, traffic.ShotSize = 1, true, featureShape.fullSize
+		traffic.ThreadCount, traffic.ReaderCount, traffic.FrameCount, traffic.Timeout = 64, 1, 2, 20*time.Minute
 	}
 	return Config{Traffic: traffic, Port: DefaultPort, JoinTimeout: 2 * time.Minute, SilenceTimeout: 20 * time.Second}
 }
 
-func (t *Traffic) loadsShots() bool { return t.Workload == Crowd || t.Workload == Farm }
+func (t *Traffic) loadsShots() bool { return t.loadsWholeShot() || t.Workload == Farm }
+
+func (t *Traffic) loadsWholeShot() bool { return t.Workload == Crowd || t.Workload == FeatureShot }
 
 // Validate normalizes the options, and checks the settings for a machine with mountCount mounts.
 func (c *Config) Validate(mountCount int) error {
@@ -130,8 +143,10 @@ func (c *Config) Validate(mountCount int) error {
 		return invalid("there are %d metrics addresses, expected one for each of the %d mounts", len(c.MetricsAddresses), mountCount)
 	case c.loadsShots() && (c.ShotCount < 1 || c.ShotCount > maxShotCount):
 		return invalid("shot count %d is outside 1..%d", c.ShotCount, maxShotCount)
-	case c.Workload == Crowd && c.ShotCount != 1 && !c.OnlyPrepares:
-		return invalid("a crowd loads one shot, so shot count %d is valid only when preparing", c.ShotCount)
+	case c.loadsWholeShot() && c.ShotCount != 1 && !c.OnlyPrepares:
+		return invalid("a %s run loads one shot, so shot count %d is valid only when preparing", c.Workload, c.ShotCount)
+	case c.Workload == FeatureShot && min(c.ReaderCount, c.FrameCount) < 1:
+		return invalid("reader count %d and frame count %d must be positive", c.ReaderCount, c.FrameCount)
 	case c.OnlyPrepares && c.ReusesShots:
 		return invalid("a run that only prepares cannot reuse shots")
 	case c.ShotSize < minShotSize:

@@ -40,8 +40,8 @@ func newLoader(config *Config, mount bench.Mount, r *recorder) *loader {
 	}
 }
 
-// runLoad reads t, which was due at start, records its phases, and reports whether it succeeded.
-func (l *loader) runLoad(ctx context.Context, t task, start time.Time, isCold bool) bool {
+// runLoad reads t, which was due at start, records its phases under each of prefixes, and reports whether it succeeded.
+func (l *loader) runLoad(ctx context.Context, t task, start time.Time, prefixes []string) bool {
 	var reader caller
 	var err error
 	for phase, reads := range t {
@@ -58,12 +58,19 @@ func (l *loader) runLoad(ctx context.Context, t task, start time.Time, isCold bo
 				l.addError(LoadSeries, fmt.Errorf("%ss: %w", fileKinds[phase].name, err))
 			}
 		}
-		l.addSample(phaseSeries[phase], start, end)
-		if isCold {
-			l.addSample(ColdPrefix+phaseSeries[phase], start, end)
+		for _, prefix := range prefixes {
+			l.addSample(prefix+phaseSeries[phase], start, end)
 		}
 	}
 	return err == nil
+}
+
+// listSeriesPrefixes returns those of a task's load.
+func listSeriesPrefixes(isCold bool) []string {
+	if isCold {
+		return []string{"", ColdPrefix}
+	}
+	return []string{""}
 }
 
 func (l *loader) loadFile(ctx context.Context, read fileRead) error {

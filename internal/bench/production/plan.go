@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	writerThreadCount = 8
-	writeSize         = 1 << 20
+	shotsDirectoryName = "shots"
+	writeSize          = 1 << 20
 	// Writing a shot and removing the run's files may each take bulkTimeoutFactor times Traffic.Timeout.
 	bulkTimeoutFactor = 5
 )
@@ -35,7 +35,16 @@ type shotDescription struct {
 	Seed        uint64 `json:"seed"`
 	WriterIndex int    `json:"writer_index"`
 	// Name is random, which makes the content new even if a run name is used again.
-	Name string `json:"name"`
+	Name      string `json:"name"`
+	IsFeature bool   `json:"is_feature,omitempty"`
+}
+
+func (d shotDescription) buildShot(runDirectory string) *shot {
+	shape := &productionShape
+	if d.IsFeature {
+		shape = &featureShape
+	}
+	return newShot(runDirectory+"/"+shotsDirectoryName+"/"+d.Name, shape, d.Size, mathrand.New(mathrand.NewPCG(d.Seed, uint64(d.Index))))
 }
 
 // manifest lists the shots in the run's directory. Runs have loaded the first UsedCount.
@@ -60,8 +69,10 @@ type plan struct {
 	Manifest            manifest
 }
 
-func (w *workstation) getShotsDirectory() string { return w.config.GetDirectory() + "/shots" }
-func (w *workstation) getManifestPath() string   { return w.config.GetDirectory() + "/shots.json" }
+func (w *workstation) getShotsDirectory() string {
+	return w.config.GetDirectory() + "/" + shotsDirectoryName
+}
+func (w *workstation) getManifestPath() string { return w.config.GetDirectory() + "/shots.json" }
 
 func newRandomName() string { return strings.ToLower(rand.Text()[:8]) }
 
@@ -79,7 +90,7 @@ func (w *workstation) agreeOnPlan(ctx context.Context) (err error) {
 		return err
 	}
 	for _, d := range w.plan.Shots {
-		w.shots = append(w.shots, newShot(w.getShotsDirectory()+"/"+d.Name, d.Size, mathrand.New(mathrand.NewPCG(d.Seed, uint64(d.Index)))))
+		w.shots = append(w.shots, d.buildShot(w.config.GetDirectory()))
 	}
 	if !w.loadsShots() {
 		return nil
@@ -153,7 +164,7 @@ func (w *workstation) chooseShots(p *plan, memberIndexes []int) error {
 		firstIndex = len(m.Shots)
 		for index := range w.ShotCount {
 			writerIndex := memberIndexes[len(memberIndexes)-1-index*len(memberIndexes)/w.ShotCount]
-			m.Shots = append(m.Shots, shotDescription{firstIndex + index, w.ShotSize, w.config.Seed, writerIndex, newRandomName()})
+			m.Shots = append(m.Shots, shotDescription{firstIndex + index, w.ShotSize, w.config.Seed, writerIndex, newRandomName(), w.Workload == FeatureShot})
 		}
 	} else if w.ReusesShots {
 		firstIndex = 0
@@ -198,11 +209,11 @@ func writeShot(ctx context.Context, mount bench.Mount, s *shot) error {
 	if err := os.Mkdir(mount.Join(s.path), os.ModePerm); err != nil {
 		return err
 	}
-	if err := bench.RunParallel(ctx, writerThreadCount, len(s.directories), func(index int) error { return mount.MakeDirectories(s.directories[index]) }); err != nil {
+	if err := bench.RunParallel(ctx, s.shape.writerThreadCount, len(s.directories), func(index int) error { return mount.MakeDirectories(s.directories[index]) }); err != nil {
 		return err
 	}
 	files := slices.Concat(s.files[:]...)
-	return bench.RunParallel(ctx, writerThreadCount, len(files), func(index int) error {
+	return bench.RunParallel(ctx, s.shape.writerThreadCount, len(files), func(index int) error {
 		f := &files[index]
 		descriptor, err := mount.Open(f.Path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 		if err != nil {

@@ -30,6 +30,8 @@ type mountResult struct {
 	// the shots that it wrote.
 	OwnUsage, TotalUsage usage.Usage
 	WriterUsages         []usage.Usage
+	// FrameUsages cover each load of a FeatureShot.
+	FrameUsages []usage.Usage
 	// These are the values of loadCounters.
 	ThreadTime, ReadTime, PathTime, ReadBytes int64
 }
@@ -74,13 +76,14 @@ type Interval struct {
 
 var seriesOrder = []string{
 	writeShotSeries, layersSeries, texturesSeries, LoadSeries, ColdPrefix + layersSeries, ColdPrefix + texturesSeries, ColdPrefix + LoadSeries,
+	nextPrefix + layersSeries, nextPrefix + texturesSeries, nextPrefix + LoadSeries,
 	tcpSeries, frameSeries, saveSeries, lockFileSeries, readBackSeries, finalReadBackSeries,
 }
 
 // buildReport merges results, which are by mount index. It removes those of excluded machines.
 func (w *workstation) buildReport(results map[int]mountResult) *Report {
 	r := &Report{ErrorCounts: map[string]int{}, MountErrorCounts: map[int]int{}, SlowestSeconds: make([]float64, w.group.Count)}
-	r.RankedSeries = map[Workload]string{Crowd: LoadSeries, Farm: LoadSeries, Frames: frameSeries, Overwrites: saveSeries}[w.Workload]
+	r.RankedSeries = map[Workload]string{Crowd: LoadSeries, FeatureShot: LoadSeries, Farm: LoadSeries, Frames: frameSeries, Overwrites: saveSeries}[w.Workload]
 	var merged bench.Recorder
 	samples := map[string][]sample{}
 	var mountNotes []string
@@ -112,8 +115,8 @@ func (w *workstation) buildReport(results map[int]mountResult) *Report {
 		mountNotes = append(mountNotes, result.Notes...)
 	}
 	for _, series := range seriesOrder {
-		// All tasks of a Crowd are cold, or none.
-		if w.Workload != Crowd || !strings.HasPrefix(series, ColdPrefix) {
+		// All tasks that load a shot whole are cold, or none.
+		if !w.loadsWholeShot() || !strings.HasPrefix(series, ColdPrefix) {
 			merged.AddLatencies(series, getSortedLatencies(samples[series])...)
 		}
 	}
@@ -152,7 +155,7 @@ func (w *workstation) addLoadValues(r *Report, samples map[string][]sample) {
 	if coldCount*coldTaskInterval < taskCount {
 		r.Notes = append(r.Notes, fmt.Sprintf("only %d of %d tasks had a shot that was new to their mount, expected at least a third", coldCount, taskCount))
 	}
-	if load, tcp := r.GetMeasurement(LoadSeries), r.GetMeasurement(tcpSeries); w.Workload == Crowd && tcp.Count > 0 {
+	if load, tcp := r.GetMeasurement(LoadSeries), r.GetMeasurement(tcpSeries); w.loadsWholeShot() && tcp.Count > 0 {
 		r.Values["load_over_tcp_p50"], r.Values["load_over_tcp_p99"] = load.P50Milliseconds/tcp.P50Milliseconds, load.P99Milliseconds/tcp.P99Milliseconds
 	}
 }
@@ -204,13 +207,16 @@ type taskEstimate [phaseCount]struct{ byteCount, spanCount float64 }
 
 // estimateTask returns the same result on every mount.
 func (w *workstation) estimateTask() (estimate taskEstimate) {
-	const sampleCount = 64
+	sampleCount := 64
+	if w.loadsWholeShot() {
+		sampleCount = 1
+	}
 	random := rand.New(rand.NewPCG(0, 0))
 	for index := range sampleCount {
 		for phase, reads := range w.shots[index%len(w.shots)].drawTask(w.Traffic, random) {
 			byteCount, spanCount := countBytes(reads)
-			estimate[phase].byteCount += float64(byteCount) / sampleCount
-			estimate[phase].spanCount += float64(spanCount) / sampleCount
+			estimate[phase].byteCount += float64(byteCount) / float64(sampleCount)
+			estimate[phase].spanCount += float64(spanCount) / float64(sampleCount)
 		}
 	}
 	return estimate

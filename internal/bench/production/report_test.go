@@ -22,7 +22,7 @@ func buildLargeReport(workload Workload) *Report {
 	config.MachineCount, config.LinkRate = 500, 62_500_000
 	w := newWorkstation(&config, "host", "", 0)
 	w.group = &coordinator.Group{Options: coordinator.Options{Count: 500}, Members: map[int]coordinator.Member{}}
-	w.shots = []*shot{newShot("shot", fullShotSize, rand.New(rand.NewPCG(1, 0)))}
+	w.shots = []*shot{newShot("shot", &productionShape, productionShape.fullSize, rand.New(rand.NewPCG(1, 0)))}
 	results := map[int]mountResult{}
 	for index := range 500 {
 		name, start := fmt.Sprint("render", index), time.Now()

@@ -144,6 +144,18 @@ func (w *workstation) addUsage(r *Report, results map[int]mountResult, linkRate 
 	}
 	addValues("peer_cpu_seconds_per_gib", getSortedValues(all, func(m mountUsage) float64 { return m.TotalUsage[usage.PeerSeconds] / float64(m.ReadBytes) * gibibyte }))
 	addValues("task_cpu_seconds_per_gib", getSortedValues(all, func(m mountUsage) float64 { return m.getTaskSeconds() / float64(m.ReadBytes) * gibibyte }))
+	for frame := range w.FrameCount {
+		addFrameValues := func(name, counter string, divisor float64) {
+			addValues(fmt.Sprintf("frame%d_%s", frame+1, name), getSortedValues(all, func(m mountUsage) float64 {
+				if frame >= len(m.FrameUsages) {
+					return 0
+				}
+				return m.FrameUsages[frame][counter] / divisor
+			}))
+		}
+		addFrameValues("peer_received_over_shot", usage.PeerReceivedBytes, float64(w.plan.Shots[0].Size))
+		addFrameValues("peer_cpu_seconds", usage.PeerSeconds, 1)
+	}
 	addPeerCounters(r, all)
 }
 

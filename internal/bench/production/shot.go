@@ -19,14 +19,25 @@ const (
 	phaseCount
 )
 
-const (
-	// A shot below fullShotSize has proportionally fewer layers and smaller caches.
-	fullShotSize                   = 1 << 30
-	fullLayerCount                 = 1000
-	minLayerSize, maxLayerSize     = 4 << 10, 32 << 10
-	minTextureSize, maxTextureSize = 128 << 10, 8 << 20
-	minCacheSize, maxCacheSize     = 8 << 20, 64 << 20
+// sizeRange bounds a log-uniform distribution.
+type sizeRange struct{ minSize, maxSize float64 }
 
+// shotShape describes a kind of shot. One below fullSize has proportionally fewer layers and smaller caches.
+type shotShape struct {
+	fullSize              int64
+	layerCount            float64
+	textureFraction       float64
+	layer, texture, cache sizeRange
+	writerThreadCount     int
+}
+
+var (
+	productionShape = shotShape{1 << 30, 1000, 0.5, sizeRange{4 << 10, 32 << 10}, sizeRange{128 << 10, 8 << 20}, sizeRange{8 << 20, 64 << 20}, 8}
+	// featureShape has about 65,000 files, of which 96% are layers.
+	featureShape = shotShape{35e9, 62_400, 0.77, sizeRange{1 << 10, 128e3}, sizeRange{128 << 10, 64 << 20}, sizeRange{32 << 20, 256 << 20}, 32}
+)
+
+const (
 	textureHeaderSize        = pattern.PageSize
 	tilesPerTexture          = 8
 	minTileSize, maxTileSize = 8 << 10, 32 << 10
@@ -44,6 +55,7 @@ var searchDirectories = [...]string{"overrides/user", "overrides/task", "overrid
 
 type shot struct {
 	path        string
+	shape       *shotShape
 	files       [phaseCount][]shotFile
 	directories []string
 	// tileSeed selects the tiles that tasks share.
@@ -55,35 +67,35 @@ type shotFile struct {
 	missingPaths [len(searchDirectories)]string
 }
 
-// newShot lays out size bytes under shotPath: layers, textures for half of the bytes, and caches for the rest.
-func newShot(shotPath string, size int64, random *rand.Rand) *shot {
-	s := &shot{path: shotPath, tileSeed: random.Uint64()}
+// newShot lays out size bytes under shotPath: layers, textures for their fraction of the bytes, and caches for the rest.
+func newShot(shotPath string, shape *shotShape, size int64, random *rand.Rand) *shot {
+	s := &shot{path: shotPath, shape: shape, tileSeed: random.Uint64()}
 	s.directories = []string{s.getOutputDirectory()}
 	for _, directory := range searchDirectories {
 		s.directories = append(s.directories, shotPath+"/"+directory)
 	}
-	scale, remainingSize := min(1, float64(size)/fullShotSize), size
-	addFile := func(phase int, minSize, maxSize float64, sizeLimit int64) {
+	scale, remainingSize := min(1, float64(size)/float64(shape.fullSize)), size
+	addFile := func(phase int, sizes sizeRange, sizeLimit int64) {
 		kind, index := fileKinds[phase], len(s.files[phase])
 		directory := fmt.Sprintf("%s/%ss/asset%03d", shotPath, kind.name, index/kind.filesPerDirectory)
 		if index%kind.filesPerDirectory == 0 {
 			s.directories = append(s.directories, directory)
 		}
-		fileSize := min(sizeLimit, int64(minSize*math.Pow(maxSize/minSize, random.Float64())))
+		fileSize := min(sizeLimit, int64(sizes.minSize*math.Pow(sizes.maxSize/sizes.minSize, random.Float64())))
 		f := shotFile{File: bench.NewFile(fmt.Sprintf("%s/%s%05d.%s", directory, kind.name, index, kind.extension), fileSize)}
 		for searchIndex, searchDirectory := range searchDirectories {
 			f.missingPaths[searchIndex] = path.Join(shotPath, searchDirectory, path.Base(f.Path))
 		}
 		s.files[phase], remainingSize = append(s.files[phase], f), remainingSize-f.BaseSize
 	}
-	for range int(math.Ceil(fullLayerCount * scale)) {
-		addFile(layerPhase, minLayerSize, maxLayerSize, remainingSize)
+	for range int(math.Ceil(shape.layerCount * scale)) {
+		addFile(layerPhase, shape.layer, remainingSize)
 	}
-	for cacheBytes := remainingSize - size/2; remainingSize-cacheBytes >= pattern.WordSize; {
-		addFile(texturePhase, minTextureSize, maxTextureSize, remainingSize-cacheBytes)
+	for cacheBytes := remainingSize - int64(float64(size)*shape.textureFraction); remainingSize-cacheBytes >= pattern.WordSize; {
+		addFile(texturePhase, shape.texture, remainingSize-cacheBytes)
 	}
 	for remainingSize >= pattern.WordSize {
-		addFile(cachePhase, minCacheSize*scale, maxCacheSize*scale, remainingSize)
+		addFile(cachePhase, sizeRange{shape.cache.minSize * scale, shape.cache.maxSize * scale}, remainingSize)
 	}
 	return s
 }

@@ -10,7 +10,7 @@ import (
 
 func TestShotHasTheShapeOfAProductionShot(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	s := newShot("shot", fullShotSize, random)
+	s := newShot("shot", &productionShape, productionShape.fullSize, random)
 	require.InDelta(t, 100, len(s.directories), 10)
 	require.Len(t, s.files[layerPhase], 1000)
 	var sizes [phaseCount]int64
@@ -26,7 +26,7 @@ func TestShotHasTheShapeOfAProductionShot(t *testing.T) {
 
 func TestFarmTaskReadsTilesAndAQuarterOfTheCaches(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	s := newShot("shot", fullShotSize, random)
+	s := newShot("shot", &productionShape, productionShape.fullSize, random)
 	traffic := &Traffic{Workload: Farm, SharedTileFraction: 0.5}
 	first, second := s.drawTask(traffic, random), s.drawTask(traffic, random)
 	require.Len(t, first[layerPhase], 1000)
@@ -40,7 +40,7 @@ func TestFarmTaskReadsTilesAndAQuarterOfTheCaches(t *testing.T) {
 }
 
 func TestOrderRearrangesTheFilesOfEachKind(t *testing.T) {
-	s := newShot("shot", 64<<20, rand.New(rand.NewPCG(1, 0)))
+	s := newShot("shot", &productionShape, 64<<20, rand.New(rand.NewPCG(1, 0)))
 	getLayerPaths := func(order Order) (paths []string) {
 		for _, read := range s.drawTask(&Traffic{Workload: Crowd, Order: order}, rand.New(rand.NewPCG(2, 0)))[layerPhase] {
 			paths = append(paths, read.Path)

@@ -16,7 +16,7 @@ const coldTaskInterval = 3
 // runCrowdTask loads the shot at start. Its writer does so only if there is no other mount.
 func (w *workstation) runCrowdTask(ctx context.Context, t task, start time.Time) {
 	if isWriter := w.plan.Shots[0].WriterIndex == w.index; !isWriter || len(w.group.MemberIndexes) == 1 {
-		w.loader.runLoad(ctx, t, start, !isWriter && !w.ReusesShots)
+		w.loader.runLoad(ctx, t, start, listSeriesPrefixes(!isWriter && !w.ReusesShots))
 	}
 }
 
@@ -40,7 +40,7 @@ func (w *workstation) runFarmTasks(ctx context.Context, start time.Time) {
 			return
 		}
 		tasks.Go(func() {
-			if w.loader.runLoad(ctx, t, start.Add(delay), isCold) {
+			if w.loader.runLoad(ctx, t, start.Add(delay), listSeriesPrefixes(isCold)) {
 				w.announce(w.saveFrame(ctx, &caller{writes: &w.writes}, w.getFramePath(s.getOutputDirectory(), taskIndex))...)
 			}
 		})

@@ -53,6 +53,9 @@ func (w *workstation) prepareTraffic(ctx context.Context) func(start time.Time) 
 	if w.Workload == Crowd {
 		crowdTask = w.shots[0].drawTask(w.Traffic, w.newRandom(taskStream))
 	}
+	if w.Workload == FeatureShot && w.isFeatureReader() {
+		w.evictBeforeFrame(ctx, w.plan.Shots[0].WriterIndex == w.index || w.ReusesShots)
+	}
 	return func(start time.Time) {
 		var background sync.WaitGroup
 		defer background.Wait()
@@ -72,6 +75,8 @@ func (w *workstation) prepareTraffic(ctx context.Context) func(start time.Time) 
 			if w.LockFileRate > 0 && w.index == 0 {
 				_ = bench.SleepUntil(ctx, start.Add(w.getSaveDuration())) // The next barrier tests ctx.
 			}
+		case FeatureShot:
+			w.runFeatureFrames(ctx, start)
 		case Frames:
 			w.runFrames(ctx, start)
 		}

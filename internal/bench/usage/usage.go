@@ -26,7 +26,7 @@ const (
 	StolenSeconds = "stolen_seconds"
 	IOWaitSeconds = "iowait_seconds"
 	IdleSeconds   = "idle_seconds"
-	// ProcessSeconds is the CPU time of this process.
+	// ProcessSeconds is the CPU time of this process, and of its children that have ended.
 	ProcessSeconds = "process_seconds"
 	// DiskSeconds, followed by a device's name, is the time for which that device was busy.
 	DiskSeconds            = "disk_seconds:"
@@ -70,6 +70,7 @@ func (u Usage) readProcessors() error {
 		return err
 	}
 	process, err := self.Stat()
+	process.UTime, process.STime = process.UTime+uint(process.CUTime), process.STime+uint(process.CSTime)
 	u[ProcessSeconds] = process.CPUTime()
 	return err
 }
