@@ -24,7 +24,7 @@ func (n *fakeNode) HandleMulticast(topic string, handler overlay.MulticastHandle
 	n.handlers[topic] = handler
 }
 
-func (n *fakeNode) Multicast(ctx context.Context, topic string, payload []byte) (overlay.MulticastResult, error) {
+func (n *fakeNode) MulticastToAll(ctx context.Context, topic string, payload []byte) (overlay.MulticastResult, error) {
 	result := overlay.MulticastResult{ReachedCount: len(*n.nodes), IsComplete: true}
 	for _, node := range *n.nodes {
 		node.handlers[topic](ctx, payload)

@@ -40,7 +40,7 @@ func (r *Recorder) Measure(ctx context.Context, duration time.Duration) (Measure
 		return Measurement{}, err
 	}
 	end := time.After(duration)
-	if _, err := r.overlay.Multicast(ctx, startTopic, payload); err != nil {
+	if _, err := r.overlay.MulticastToAll(ctx, startTopic, payload); err != nil {
 		return Measurement{}, err
 	}
 	select {
@@ -48,7 +48,7 @@ func (r *Recorder) Measure(ctx context.Context, duration time.Duration) (Measure
 	case <-ctx.Done():
 		return Measurement{}, errkind.Of(ctx.Err()).Errorf("the measurement of %v did not finish: %w", duration, ctx.Err())
 	}
-	result, err := r.overlay.Multicast(ctx, collectTopic, payload)
+	result, err := r.overlay.MulticastToAll(ctx, collectTopic, payload)
 	if err != nil {
 		return Measurement{}, err
 	}

@@ -49,7 +49,7 @@ const (
 // Overlay is the part of *overlay.Node that a Recorder uses.
 type Overlay interface {
 	HandleMulticast(topic string, handler overlay.MulticastHandler)
-	Multicast(ctx context.Context, topic string, payload []byte) (overlay.MulticastResult, error)
+	MulticastToAll(ctx context.Context, topic string, payload []byte) (overlay.MulticastResult, error)
 }
 
 // Recorder counts one peer's operations while a window is open. It is safe for concurrent use.

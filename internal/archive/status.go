@@ -50,6 +50,7 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 	}
 	current := s.peer.views.get()
 	status := Status{State: StateStarting, Code: current.plan.Code}
+	reportedState := current.findings.GetState()
 	hasReplied, machines := map[overlay.ID]bool{}, map[string]bool{}
 	storedBytes, unarchivedBytes := map[uint32]int64{}, map[uint32]int64{}
 	alwaysOnMachines, lackingBuckets := map[string]bool{}, map[uint32]bool{}
@@ -61,6 +62,9 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 		var message archivepb.StatusReply
 		if err := message.UnmarshalVT(reply.Payload); err != nil {
 			return Status{}, fmt.Errorf("archive status of peer %s: %w", reply.Contact.Name, err)
+		}
+		if s.peer.Overlay.IsLeaf() && status.Code.Width == 0 {
+			status.Code, reportedState = fragment.ChooseCode(int(message.Width)), message.State
 		}
 		status.FragmentBytes += message.GetFragmentBytes()
 		if message.IsAlwaysOn {
@@ -87,7 +91,7 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 	if len(alwaysOnMachines) >= placement.MinAlwaysOnCount {
 		status.WithoutAlwaysOnFragmentsBucketCount = len(lackingBuckets)
 	}
-	if state, isKnown := states[current.findings.GetState()]; status.Code.Width == 0 && len(machines) < fragment.MinWidth {
+	if state, isKnown := states[reportedState]; status.Code.Width == 0 && len(machines) < fragment.MinWidth {
 		status.State = StateTooSmall
 	} else if isKnown && status.Code.Width > 0 {
 		status.State = state
@@ -97,6 +101,8 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 
 func (s *Service) handleStatus(context.Context, []byte) []byte {
 	reply := &archivepb.StatusReply{FragmentBytes: new(s.peer.fragments.GetDiskBytes()), IsAlwaysOn: s.peer.Replicas.IsAlwaysOn()}
+	current := s.peer.views.get()
+	reply.State, reply.Width = current.findings.GetState(), uint32(current.plan.Code.Width)
 	for _, held := range s.peer.Replicas.ListHeldBuckets() {
 		reply.Buckets = append(reply.Buckets, s.encoder.describeBucket(held))
 	}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -83,7 +85,14 @@ func (n *Namespace) claimDirectory(ctx context.Context, directory id.Identity) s
 	case result := <-n.claims.DoChan(string(directory[:]), func() (any, error) {
 		ctx, cancel := context.WithTimeout(n.lifetime, forwardTimeout)
 		defer cancel()
-		return n.Tree.Ring.ClaimDirectory(ctx, pointer.DirectoryClaim{Directory: directory, Load: n.GetLoad()})
+		claim := pointer.DirectoryClaim{Directory: directory, Load: n.GetLoad()}
+		if n.Overlay.IsLeaf() { // A peer without storage may vanish, so it nominates a neighbor, which any volunteer outranks.
+			nominee, _ := n.Overlay.GetNextHop(overlay.HashID(directory[:]))
+			if claim.Nominee, claim.Load = nominee.Address, math.MaxFloat32; claim.Nominee == "" {
+				return "", nil
+			}
+		}
+		return n.Tree.Ring.ClaimDirectory(ctx, claim)
 	}):
 		return result.Val.(string)
 	case <-ctx.Done():

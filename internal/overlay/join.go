@@ -41,7 +41,9 @@ func (n *Node) Join(ctx context.Context) error {
 	}
 	err := n.retryWithBackoff(ctx, func(ctx context.Context) error {
 		gateway, err := n.findGateway(ctx, n.listSeeds())
-		if err == nil {
+		if err == nil && n.config.IsLeaf {
+			return n.attachLeaf(ctx, gateway)
+		} else if err == nil {
 			return n.joinThrough(ctx, gateway)
 		}
 		if n.config.MayBootstrap != nil && ctx.Err() == nil && n.config.MayBootstrap(ctx) {

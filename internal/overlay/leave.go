@@ -14,7 +14,7 @@ const leaveReplacementCount = 8
 // Leave withdraws this node's publications and tells its neighbors, which send the pointers that passed through it
 // along their new routes. The node then refuses requests, and cannot join again. Call Close afterwards.
 func (n *Node) Leave(ctx context.Context) error {
-	if !n.isJoined() {
+	if !n.isJoined() || n.config.IsLeaf {
 		return nil
 	}
 	err := n.Unpublish(ctx, n.publications.listKeys())

@@ -52,7 +52,7 @@ func (n *Node) HandleMulticast(topic string, handler MulticastHandler) {
 	n.mu.multicastHandlers[topic] = handler
 }
 
-// Multicast delivers payload to every reachable node, this one included, and collects the replies. When ctx ends, it
+// Multicast delivers payload to every reachable node other than the leaves, this one included, and collects the replies. When ctx ends, it
 // returns what has arrived as an incomplete result.
 func (n *Node) Multicast(ctx context.Context, topic string, payload []byte) (MulticastResult, error) {
 	if len(payload) > MaxMulticastPayloadSize {
@@ -66,7 +66,13 @@ func (n *Node) Multicast(ctx context.Context, topic string, payload []byte) (Mul
 		ctx, cancel = context.WithTimeout(ctx, multicastTimeout)
 		defer cancel()
 	}
-	total := n.multicastToSubtree(ctx, 0, topic, payload)
+	var total *overlaypb.MulticastResponse
+	var err error
+	if !n.config.IsLeaf {
+		total = n.multicastToSubtree(ctx, 0, topic, payload)
+	} else if total, err = n.multicastFromLeaf(ctx, topic, payload); err != nil {
+		return MulticastResult{}, err
+	}
 
 	// In a partial partition, this node may reach delegates that the node responsible for them cannot.
 	unreached, err := decodeSlice(total.Unreached, decodeSubtree)

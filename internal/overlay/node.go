@@ -56,6 +56,11 @@ type Config struct {
 	// Overlays that share a seed merge later.
 	MayBootstrap func(context.Context) bool
 
+	// IsLeaf keeps this node out of all other nodes' tables (leaf.go). It must not publish, and MayBootstrap must return false.
+	IsLeaf bool
+	// ListLeaves returns the leaves that may be running. Nil means that there are none.
+	ListLeaves func(context.Context) ([]Contact, error)
+
 	// ProbeInterval is the period of an idle node's single liveness probe. The default is 2 seconds.
 	ProbeInterval time.Duration
 
@@ -117,6 +122,7 @@ func New(config Config) *Node {
 		routeSignal:    goroutine.NewSignal(),
 	}
 	n.table = newTable(n.self, n.probeSignal, n.routeSignal)
+	n.table.isLeaf = config.IsLeaf
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.mu.probes, n.mu.relayedMethods = map[uint64]*probeCall{}, map[uint32]*rpc.Method{}
 	n.mu.multicastHandlers = map[string]MulticastHandler{joinTopic: n.handleJoinAnnouncement}
@@ -134,6 +140,7 @@ func New(config Config) *Node {
 	rpc.Handle(config.Transport, multicastMethod, n.handleMulticast)
 	rpc.Handle(config.Transport, leaveMethod, n.handleLeave)
 	rpc.Handle(config.Transport, relayMethod, n.handleRelay)
+	rpc.Handle(config.Transport, callLeafMethod, n.handleLeafCall)
 	return n
 }
 
@@ -187,7 +194,7 @@ func (n *Node) isJoined() bool {
 
 // checkSession refuses a request that was meant for another node, or for an earlier run of this one.
 func (n *Node) checkSession(targetSession uint64) error {
-	if targetSession != n.self.session || n.isRefusing.Load() {
+	if targetSession != n.self.session || n.isRefusing.Load() || n.config.IsLeaf {
 		return errkind.Unavailable.Errorf("node %s does not serve overlay session %016x", n.self.Name, targetSession)
 	}
 	return nil

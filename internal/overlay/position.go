@@ -71,6 +71,10 @@ func (n *Node) repairPosition(addresses []string) bool {
 	if err != nil {
 		return false
 	}
+	if n.config.IsLeaf {
+		_ = n.attachLeaf(n.ctx, gateway) // The next check follows a failure.
+		return false
+	}
 	surrogate, wasKnown, err := n.findSurrogate(n.ctx, gateway)
 	if err != nil || wasKnown {
 		return false

@@ -92,7 +92,9 @@ func (n *Node) exchangeWith(ctx context.Context, target *member, request *overla
 	request.TargetSession = target.session
 	request.SlotCounts = n.table.countSlotEntries()
 	request.Suspects = mapSlice(n.table.listSuspects(), encodeID)
-	if !n.isRefusing.Load() {
+	if n.config.IsLeaf {
+		request.LeafId = n.self.ID[:]
+	} else if !n.isRefusing.Load() {
 		request.Sender = n.self.encode()
 	}
 	startTime := time.Now()
@@ -152,13 +154,17 @@ func (n *Node) sendProbe(ctx context.Context, address string, timeout time.Durat
 
 func (n *Node) handleProbe(_ context.Context, _ *rpc.Caller, request *overlaypb.ProbeRequest) (*overlaypb.ProbeResponse, error) {
 	// Until it has joined, a node answers only those that learned of this run through its admission.
-	if !n.isJoined() || n.isRefusing.Load() {
+	if !n.isJoined() || n.isRefusing.Load() || n.config.IsLeaf {
 		if err := n.checkSession(request.TargetSession); err != nil {
 			return nil, err
 		}
 	}
 	response := &overlaypb.ProbeResponse{Responder: n.self.encode()}
-	if request.Sender == nil {
+	if len(request.LeafId) > 0 {
+		var err error
+		response.Suggestions, err = n.suggestToLeaf(request)
+		return response, err
+	} else if request.Sender == nil {
 		return response, nil
 	}
 	sender, err := decodeMember(request.Sender)

@@ -26,8 +26,12 @@ const (
 )
 
 // GetNextHop returns the next node on the route to the root of key, or this node if it is the root. It makes no call.
+// A leaf without a usable neighbor returns the zero Contact.
 func (n *Node) GetNextHop(key ID) (next Contact, isRoot bool) {
 	hop := n.table.findNextHop(key, nil)
+	if hop == nil {
+		return Contact{}, false
+	}
 	return hop.Contact, hop == n.self
 }
 

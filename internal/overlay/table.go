@@ -45,6 +45,7 @@ type backpointer struct {
 // table is a node's knowledge of other nodes. It makes no calls.
 type table struct {
 	self        *member
+	isLeaf      bool             // self is excluded from every route
 	probeSignal goroutine.Signal // a probe was queued
 	routeSignal goroutine.Signal // some key's next hop may have changed
 
@@ -65,7 +66,7 @@ func newTable(self *member, probeSignal, routeSignal goroutine.Signal) *table {
 func (t *table) findNextHop(key ID, excluded []ID) *member {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	isSelfExcluded := slices.Contains(excluded, t.self.ID)
+	isSelfExcluded := t.isLeaf || slices.Contains(excluded, t.self.ID)
 	for level := range t.rows {
 		for offset := range radix {
 			digit := (key.getDigit(level) + offset) % radix

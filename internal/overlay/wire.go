@@ -20,6 +20,7 @@ var (
 	multicastMethod = &rpc.Method{ID: 204, Name: "overlay.Multicast", Callers: rpc.RolePeer, MaxRequestSize: 2 * MaxMulticastPayloadSize}
 	leaveMethod     = &rpc.Method{ID: 205, Name: "overlay.Leave", Callers: rpc.RolePeer}
 	relayMethod     = &rpc.Method{ID: 206, Name: "overlay.Relay", Callers: rpc.RolePeer, MaxRequestSize: 2 * maxRelayedRequestSize}
+	callLeafMethod  = &rpc.Method{ID: 207, Name: "overlay.CallLeaf", Callers: rpc.RolePeer, MaxRequestSize: 2 * MaxMulticastPayloadSize}
 )
 
 // member is one run of a node, and is immutable. The session is random and not zero. It tells a restarted node,

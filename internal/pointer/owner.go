@@ -12,6 +12,8 @@ const OwnerTimeout = 500 * time.Millisecond
 // DirectoryClaim offers this peer as the owner of a directory: the peer to which others send their changes of it.
 type DirectoryClaim struct {
 	Directory id.Identity
+	// Nominee, if not empty, is the address of another peer for which this one claims the directory.
+	Nominee string
 	// Load is the number of runnable threads for each core. The leader prefers the lowest.
 	Load float32
 	// IsRenewal states that this peer is committing others' changes, and IsSlow that they wait long.

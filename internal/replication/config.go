@@ -30,7 +30,7 @@ type PeerRegistry = fetch.PeerRegistry
 // Config configures a Service. Zero sizes and durations select the defaults.
 type Config struct {
 	Transport rpc.Transport
-	Overlay   *overlay.Node
+	Overlay   *overlay.Node     // a leaf makes this a peer without storage
 	Store     *blockstore.Store // the service installs its observer, and so repairs quarantined blocks by itself
 	Cache     *blockcache.Cache
 	Registry  PeerRegistry // the peers that must answer before a block counts as nonexistent

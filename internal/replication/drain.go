@@ -13,6 +13,9 @@ import (
 
 const drainPollInterval = 200 * time.Millisecond
 
+// ErrNotDrained refuses the start of a peer without storage that still stores data of the cluster.
+var ErrNotDrained = errkind.Invalid.Errorf("`storage = false` needs a drained peer: start it without that setting, run `pumalo peer drain`, and then set it again")
+
 // Drain moves every block of this peer to others, and returns once it holds none. The peer then accepts no block
 // until it restarts. If Drain fails, the peer returns to normal service.
 func (s *Service) Drain(ctx context.Context) error {
@@ -35,6 +38,17 @@ func (s *Service) Drain(ctx context.Context) error {
 			return errkind.NewContextError(ctx, fmt.Sprintf("drain peer %s, which still holds %d buckets", s.peers.Self.Name, heldCount))
 		}
 	}
+}
+
+// refuseStorage makes this peer decline every block and bucket, as a drained one does. It fails if the peer still has some.
+func (s *Service) refuseStorage() error {
+	counts, _ := s.holdings.GetStateCounts()
+	if heldCount := s.layout.Count - counts[bucket.None]; heldCount > 0 {
+		blockCount, _ := s.config.Store.CountBlocks()
+		return fmt.Errorf("peer %s holds %d buckets with %d blocks: %w", s.peers.Self.Name, heldCount, blockCount, ErrNotDrained)
+	}
+	s.holdings.SetDraining(true)
+	return nil
 }
 
 // checkDrainable refuses a drain that could never finish.

@@ -99,6 +99,12 @@ func New(config Config) (s *Service, err error) {
 		s.endLifetime()
 		return nil, err
 	}
+	if config.Overlay.IsLeaf() {
+		if err := s.refuseStorage(); err != nil {
+			s.endLifetime()
+			return nil, err
+		}
+	}
 	s.directory = alwayson.NewDirectory(config.Overlay, s.peers)
 	s.tracker = alwayson.NewTracker(alwayson.Config{
 		Setting: config.AlwaysOn, Self: s.peers.Self, Overlay: config.Overlay, FS: config.FS, Path: config.FS.PathJoin(config.Directory, "uptime"), Logger: config.Logger,
@@ -151,6 +157,12 @@ func (s *Service) Start(ctx context.Context) error {
 	s.loops.Go(func() {
 		s.locator.RunRefreshLoop(s.lifetime, s.placer.LoadLocations, refreshDirectory, s.config.Logger)
 	})
+	if s.config.PreloadLocations {
+		s.loops.Go(s.placer.PreloadLocations)
+	}
+	if s.config.Overlay.IsLeaf() {
+		return nil
+	}
 	s.loops.Go(func() { s.holdings.RunSaveLoop(s.lifetime) })
 	s.loops.Go(s.maintainer.RunRounds)
 	s.loops.Go(s.copier.RunUnreadableRepair)
@@ -158,9 +170,6 @@ func (s *Service) Start(ctx context.Context) error {
 	s.loops.Go(s.placer.RunRebalanceLoop)
 	s.loops.Go(s.placer.RunAlwaysOnLoop)
 	s.loops.Go(func() { s.tracker.RunLoop(s.lifetime) })
-	if s.config.PreloadLocations {
-		s.loops.Go(s.placer.PreloadLocations)
-	}
 	return s.holdings.SyncPublications(ctx, s.layout.ListBuckets())
 }
 

@@ -1336,6 +1336,9 @@ type StatusReply struct {
 	FragmentBytes *int64                 `protobuf:"varint,1,opt,name=fragment_bytes,json=fragmentBytes,proto3,oneof" json:"fragment_bytes,omitempty"` // always present, because a multicast drops an empty reply
 	Buckets       []*BucketStatus        `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	IsAlwaysOn    bool                   `protobuf:"varint,3,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
+	// The sender's view, for a peer without storage, which gets no announcements.
+	State         State  `protobuf:"varint,10,opt,name=state,proto3,enum=pumalo.archive.State" json:"state,omitempty"`
+	Width         uint32 `protobuf:"varint,11,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1392,20 @@ func (x *StatusReply) GetIsAlwaysOn() bool {
 		return x.IsAlwaysOn
 	}
 	return false
+}
+
+func (x *StatusReply) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_STARTING
+}
+
+func (x *StatusReply) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
 }
 
 // BucketStatus describes a bucket that the sender holds.
@@ -1566,12 +1583,15 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\tfragments\x18\x01 \x03(\fR\tfragments\x12$\n" +
 	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
 	"purgeToken\x88\x01\x01B\x0e\n" +
-	"\f_purge_token\"\xa6\x01\n" +
+	"\f_purge_token\"\xe9\x01\n" +
 	"\vStatusReply\x12*\n" +
 	"\x0efragment_bytes\x18\x01 \x01(\x03H\x00R\rfragmentBytes\x88\x01\x01\x126\n" +
 	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.archive.BucketStatusR\abuckets\x12 \n" +
 	"\fis_always_on\x18\x03 \x01(\bR\n" +
-	"isAlwaysOnB\x11\n" +
+	"isAlwaysOn\x12+\n" +
+	"\x05state\x18\n" +
+	" \x01(\x0e2\x15.pumalo.archive.StateR\x05state\x12\x14\n" +
+	"\x05width\x18\v \x01(\rR\x05widthB\x11\n" +
 	"\x0f_fragment_bytes\"\xc9\x01\n" +
 	"\fBucketStatus\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12!\n" +
@@ -1639,11 +1659,12 @@ var file_internal_archive_archivepb_archive_proto_depIdxs = []int32{
 	11, // 10: pumalo.archive.ListRequest.set:type_name -> pumalo.archive.Set
 	16, // 11: pumalo.archive.AddRequest.additions:type_name -> pumalo.archive.Addition
 	22, // 12: pumalo.archive.StatusReply.buckets:type_name -> pumalo.archive.BucketStatus
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 13: pumalo.archive.StatusReply.state:type_name -> pumalo.archive.State
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_archive_archivepb_archive_proto_init() }

@@ -160,6 +160,7 @@ type ProbeRequest struct {
 	JoinPrefixLength uint32                 `protobuf:"varint,5,opt,name=join_prefix_length,json=joinPrefixLength,proto3" json:"join_prefix_length,omitempty"` // from a joining sender: one more than the length of the prefix that must learn of it
 	Gateway          string                 `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`                                              // an address in an overlay that may be separate from the receiver's
 	FailedSlot       uint32                 `protobuf:"varint,7,opt,name=failed_slot,json=failedSlot,proto3" json:"failed_slot,omitempty"`                     // one more than the index of a slot of the sender, for which it requests every known node
+	LeafId           []byte                 `protobuf:"bytes,8,opt,name=leaf_id,json=leafId,proto3" json:"leaf_id,omitempty"`                                  // in place of sender: the ID of a leaf, which gets suggestions and enters no table
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -241,6 +242,13 @@ func (x *ProbeRequest) GetFailedSlot() uint32 {
 		return x.FailedSlot
 	}
 	return 0
+}
+
+func (x *ProbeRequest) GetLeafId() []byte {
+	if x != nil {
+		return x.LeafId
+	}
+	return nil
 }
 
 type ProbeResponse struct {
@@ -1040,6 +1048,111 @@ func (x *MulticastResponse) GetUnreached() []*Subtree {
 	return nil
 }
 
+// LeafRequest delivers a multicast to one leaf. Without a topic it only shows that the leaf is running.
+type LeafRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeafId        []byte                 `protobuf:"bytes,1,opt,name=leaf_id,json=leafId,proto3" json:"leaf_id,omitempty"`
+	Topic         string                 `protobuf:"bytes,2,opt,name=topic,proto3" json:"topic,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeafRequest) Reset() {
+	*x = LeafRequest{}
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeafRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeafRequest) ProtoMessage() {}
+
+func (x *LeafRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeafRequest.ProtoReflect.Descriptor instead.
+func (*LeafRequest) Descriptor() ([]byte, []int) {
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LeafRequest) GetLeafId() []byte {
+	if x != nil {
+		return x.LeafId
+	}
+	return nil
+}
+
+func (x *LeafRequest) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *LeafRequest) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+type LeafResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payload       []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeafResponse) Reset() {
+	*x = LeafResponse{}
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeafResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeafResponse) ProtoMessage() {}
+
+func (x *LeafResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeafResponse.ProtoReflect.Descriptor instead.
+func (*LeafResponse) Descriptor() ([]byte, []int) {
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LeafResponse) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Member                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -1050,7 +1163,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[16]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1175,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[16]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1188,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{16}
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaveRequest) GetSender() *Member {
@@ -1100,7 +1213,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[17]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1225,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[17]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1238,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{17}
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{19}
 }
 
 // RelayRequest carries a call of another method toward the node with the ID destination.
@@ -1141,7 +1254,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[18]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1266,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[18]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1279,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{18}
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayRequest) GetTargetSession() uint64 {
@@ -1208,7 +1321,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[19]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1333,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[19]
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1346,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{19}
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayResponse) GetPayload() []byte {
@@ -1271,7 +1384,7 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\x06R\asession\">\n" +
 	"\n" +
 	"MemberList\x120\n" +
-	"\amembers\x18\x01 \x03(\v2\x16.pumalo.overlay.MemberR\amembers\"\x8b\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x16.pumalo.overlay.MemberR\amembers\"\xa4\x02\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0etarget_session\x18\x01 \x01(\x06R\rtargetSession\x12.\n" +
 	"\x06sender\x18\x02 \x01(\v2\x16.pumalo.overlay.MemberR\x06sender\x12\x1f\n" +
@@ -1281,7 +1394,8 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"\x12join_prefix_length\x18\x05 \x01(\rR\x10joinPrefixLength\x12\x18\n" +
 	"\agateway\x18\x06 \x01(\tR\agateway\x12\x1f\n" +
 	"\vfailed_slot\x18\a \x01(\rR\n" +
-	"failedSlot\"\x7f\n" +
+	"failedSlot\x12\x17\n" +
+	"\aleaf_id\x18\b \x01(\fR\x06leafId\"\x7f\n" +
 	"\rProbeResponse\x124\n" +
 	"\tresponder\x18\x01 \x01(\v2\x16.pumalo.overlay.MemberR\tresponder\x128\n" +
 	"\vsuggestions\x18\x02 \x03(\v2\x16.pumalo.overlay.MemberR\vsuggestions\"z\n" +
@@ -1342,7 +1456,13 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"\x11MulticastResponse\x128\n" +
 	"\areplies\x18\x01 \x03(\v2\x1e.pumalo.overlay.MulticastReplyR\areplies\x12#\n" +
 	"\rreached_count\x18\x02 \x01(\rR\freachedCount\x125\n" +
-	"\tunreached\x18\x03 \x03(\v2\x17.pumalo.overlay.SubtreeR\tunreached\"z\n" +
+	"\tunreached\x18\x03 \x03(\v2\x17.pumalo.overlay.SubtreeR\tunreached\"V\n" +
+	"\vLeafRequest\x12\x17\n" +
+	"\aleaf_id\x18\x01 \x01(\fR\x06leafId\x12\x14\n" +
+	"\x05topic\x18\x02 \x01(\tR\x05topic\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"(\n" +
+	"\fLeafResponse\x12\x18\n" +
+	"\apayload\x18\x01 \x01(\fR\apayload\"z\n" +
 	"\fLeaveRequest\x12.\n" +
 	"\x06sender\x18\x01 \x01(\v2\x16.pumalo.overlay.MemberR\x06sender\x12:\n" +
 	"\freplacements\x18\x02 \x03(\v2\x16.pumalo.overlay.MemberR\freplacements\"\x0f\n" +
@@ -1371,7 +1491,7 @@ func file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP() []byte {
 	return file_internal_overlay_overlaypb_overlay_proto_rawDescData
 }
 
-var file_internal_overlay_overlaypb_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_overlay_overlaypb_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_overlay_overlaypb_overlay_proto_goTypes = []any{
 	(*Member)(nil),            // 0: pumalo.overlay.Member
 	(*MemberList)(nil),        // 1: pumalo.overlay.MemberList
@@ -1389,10 +1509,12 @@ var file_internal_overlay_overlaypb_overlay_proto_goTypes = []any{
 	(*MulticastReply)(nil),    // 13: pumalo.overlay.MulticastReply
 	(*Subtree)(nil),           // 14: pumalo.overlay.Subtree
 	(*MulticastResponse)(nil), // 15: pumalo.overlay.MulticastResponse
-	(*LeaveRequest)(nil),      // 16: pumalo.overlay.LeaveRequest
-	(*LeaveResponse)(nil),     // 17: pumalo.overlay.LeaveResponse
-	(*RelayRequest)(nil),      // 18: pumalo.overlay.RelayRequest
-	(*RelayResponse)(nil),     // 19: pumalo.overlay.RelayResponse
+	(*LeafRequest)(nil),       // 16: pumalo.overlay.LeafRequest
+	(*LeafResponse)(nil),      // 17: pumalo.overlay.LeafResponse
+	(*LeaveRequest)(nil),      // 18: pumalo.overlay.LeaveRequest
+	(*LeaveResponse)(nil),     // 19: pumalo.overlay.LeaveResponse
+	(*RelayRequest)(nil),      // 20: pumalo.overlay.RelayRequest
+	(*RelayResponse)(nil),     // 21: pumalo.overlay.RelayResponse
 }
 var file_internal_overlay_overlaypb_overlay_proto_depIdxs = []int32{
 	0,  // 0: pumalo.overlay.MemberList.members:type_name -> pumalo.overlay.Member
@@ -1429,7 +1551,7 @@ func file_internal_overlay_overlaypb_overlay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_overlay_overlaypb_overlay_proto_rawDesc), len(file_internal_overlay_overlaypb_overlay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

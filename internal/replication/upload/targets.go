@@ -136,7 +136,11 @@ func (uploader *Uploader) chooseWriteTarget(b bucket.Number, isEligible func(*pe
 	if substitute != nil {
 		return substitute
 	}
-	return findNearest(b, append(sliceutil.Map(uploader.Overlay.GetNeighbors(), uploader.Peers.GetPeer), uploader.Peers.Self), isEligible)
+	candidates := sliceutil.Map(uploader.Overlay.GetNeighbors(), uploader.Peers.GetPeer)
+	if !uploader.Overlay.IsLeaf() {
+		candidates = append(candidates, uploader.Peers.Self)
+	}
+	return findNearest(b, candidates, isEligible)
 }
 
 // findNearest returns the eligible candidate nearest to the key of b, so that different writers tend to choose the

@@ -1,6 +1,7 @@
 package ringclient
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -61,7 +62,7 @@ func (c *Client) ClaimDirectory(ctx context.Context, claim pointer.DirectoryClai
 		return "", err
 	}
 	request := &ringpb.DirectoryClaim{
-		Directory: claim.Directory[:], Address: c.config.Transport.Address(), Load: claim.Load, IsRenewal: claim.IsRenewal, IsSlow: claim.IsSlow,
+		Directory: claim.Directory[:], Address: cmp.Or(claim.Nominee, c.config.Transport.Address()), Load: claim.Load, IsRenewal: claim.IsRenewal, IsSlow: claim.IsSlow,
 	}
 	var owner ringpb.DirectoryOwner
 	if err := c.runAttempt(ctx, target, func(ctx context.Context, target *leader) error {
