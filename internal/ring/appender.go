@@ -61,14 +61,16 @@ func (r *replica) appendEntries() {
 				logState.Term, logState.Vote, logState.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 			}
 		}
+		startTime := time.Now()
 		if err := r.writeLog(entries, logState, isVerified); err != nil {
 			r.stop(fmt.Errorf("write the Raft log: %w", err))
 			return
 		}
+		writeTime := time.Since(startTime)
 		for _, callback := range callbacks {
 			callback()
 		}
-		r.finishAppend(messages)
+		r.finishAppend(messages, writeTime)
 	}
 	if errors.Is(context.Cause(r.lifetime), errShutDown) && logState.Commit > r.log.GetState().Commit {
 		if err := r.log.Append(nil, logState); err != nil {
@@ -103,12 +105,13 @@ func (r *replica) writeLog(entries []*raftpb.Entry, logState raftlog.State, isVe
 }
 
 // finishAppend releases the acknowledgements and votes that waited for messages to be durable.
-func (r *replica) finishAppend(messages []*raftpb.Message) {
+func (r *replica) finishAppend(messages []*raftpb.Message, writeTime time.Duration) {
 	r.mutex.Lock()
 	defer r.unlockAndSend()
 	r.appender.isWriting, r.appender.writingTicks = false, 0
 	if synced := r.log.GetLast(); synced != r.appender.synced {
 		r.appender.synced = synced
+		r.comparison.syncTime, r.comparison.syncCount = r.comparison.syncTime+writeTime, r.comparison.syncCount+1
 		r.announceSyncLocked()
 	}
 	if r.isDamaged && r.isVerified && !r.log.GetLast().IsBefore(r.fence.Floor) {

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/ring/lease"
+	"github.com/pumalo/pumalo/internal/ring/slowness"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -52,6 +54,8 @@ type Config struct {
 	AllowsFeed func() bool
 	// LeaseClock times the leases of a standby. Nil means lease.ReadBootTime.
 	LeaseClock lease.Clock
+	// MeasurePauses replaces slowness.MeasurePauses, unless it is nil.
+	MeasurePauses func(ctx context.Context, period time.Duration) (share float64, isKnown bool)
 
 	Retention time.Duration    // for Initialize; zero: DefaultRetention
 	Now       func() time.Time // the wall clock; nil: time.Now
@@ -74,6 +78,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.LeaseClock == nil {
 		c.LeaseClock = lease.ReadBootTime
+	}
+	if c.MeasurePauses == nil {
+		c.MeasurePauses = slowness.MeasurePauses
 	}
 	if c.Now == nil {
 		c.Now = time.Now

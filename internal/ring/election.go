@@ -96,7 +96,7 @@ func (r *replica) abandonSlowLogLocked() {
 	membership := r.store.GetMembership()
 	complete := slices.DeleteFunc(membership.ListVoters(), func(voterID uint64) bool { return r.gate.GetAcknowledgedIndex(voterID) < r.status.last.Index })
 	if len(complete) >= membership.GetMajority() && !slices.Contains(complete, r.memberID) {
-		r.enqueueOutgoingLocked(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.memberID, To: &complete[rand.N(len(complete))], Term: new(r.status.term)})
+		r.requestCampaignLocked(complete[rand.N(len(complete))])
 	}
 }
 

@@ -42,7 +42,7 @@ func runWithRing(t *testing.T, options ringtest.Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		options.Network = simnet.New(1)
 		options.Network.SetConditions(simnet.Conditions{MinimumDelay: oneWayDelay, MaximumDelay: oneWayDelay})
-		if *shouldLog {
+		if *shouldLog && options.Logger == nil {
 			options.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 		}
 		cluster := ringtest.Start(t, options)

@@ -39,6 +39,7 @@ func (r *replica) updateGateLocked() (hasStepped bool) {
 		r.openGateLocked()
 	}
 	gate := r.gate
+	r.recordReplicationTimesLocked()
 	if synced := r.appender.synced; synced.Term == gate.Term && synced.Index > gate.ownIndex && !r.standby.HasPeerLeases() {
 		gate.ownIndex = synced.Index
 		r.recordConfirmationLocked(r.memberID, r.getIncarnationLocked(), synced.Index)

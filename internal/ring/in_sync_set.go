@@ -72,6 +72,7 @@ func (r *replica) withdrawWitness(ctx context.Context, stopping *ringpb.Particip
 func (r *replica) planInSyncSetLocked() {
 	tracker, sets, membership, now := r.gate.Tracker, r.tail.ListSets(), r.store.GetMembership(), time.Now()
 	r.recordConfirmationLocked(r.memberID, r.getIncarnationLocked(), r.gate.ownIndex)
+	tracker.SetAvoided(slices.DeleteFunc(slices.Clone(r.getSlowMemberIDs()), func(memberID uint64) bool { return memberID == r.memberID }))
 	tracker.HandleTick(sets, membership.ListVoters(), now)
 	current, previous := r.leadership, r.tail.GetNewestSet()
 	if current == nil || previous.GetLogIndex() > r.applier.applied.Index {

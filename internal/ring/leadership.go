@@ -3,12 +3,14 @@ package ring
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/ring/slowness"
 )
 
 // leadership is the state of one term as the leader. It begins once every entry of earlier terms is applied.
@@ -17,10 +19,14 @@ type leadership struct {
 	clock  commitClock
 	leases *lease.Table
 
-	queue       []*proposal // admitted, and not proposed yet
-	queuedBytes int
-	proposed    map[uint64][]*proposal // by log index
-	idleTicks   int                    // since the last entry
+	queue        []*proposal // admitted, and not proposed yet
+	queuedBytes  int
+	proposed     map[uint64]*proposedEntry // by log index
+	proposalTime time.Time                 // of the last entry
+	idleTicks    int                       // since the last entry
+
+	detector *slowness.Detector
+	handover *handover // nil unless one is in progress
 
 	witnesses []*ringpb.Participant // for the next in-sync set
 	nextSet   *ringpb.InSyncSet     // for the next entry, if one is due
@@ -45,8 +51,8 @@ func (r *replica) updateLeadershipLocked() {
 		r.leadership = nil
 		r.leases.Swap(nil).Close()
 		failProposals(ended.queue, r.newNotLeaderError())
-		for _, proposals := range ended.proposed {
-			failProposals(proposals, errkind.OutcomeUnknown.Errorf("ring member %s lost the leadership during the commit", r.config.Name))
+		for _, entry := range ended.proposed {
+			failProposals(entry.proposals, errkind.OutcomeUnknown.Errorf("ring member %s lost the leadership during the commit", r.config.Name))
 		}
 		for _, pending := range []*confirmation{ended.activeConfirmation, ended.nextConfirmation} {
 			if pending != nil {
@@ -56,8 +62,8 @@ func (r *replica) updateLeadershipLocked() {
 	}
 	if r.leadership == nil && isLeader && r.applier.applied.Term == r.status.term {
 		r.leadership = &leadership{
-			term: r.status.term, clock: newCommitClock(r.store.GetSummary()), proposed: map[uint64][]*proposal{}, idleTicks: ticksPerIdleEntry,
-			witnesses: r.tail.GetNewestSet().GetWitnesses(),
+			term: r.status.term, clock: newCommitClock(r.store.GetSummary()), proposed: map[uint64]*proposedEntry{}, idleTicks: ticksPerIdleEntry,
+			witnesses: r.tail.GetNewestSet().GetWitnesses(), detector: slowness.NewDetector(r.getSlowMemberIDs()),
 			leases: lease.NewTable(r.lifetime, lease.TableConfig{
 				Term: r.status.term, Roster: r.store.GetLeaseRoster(), ReplicateRoster: r.replicateRoster, Transport: r.config.Transport, Metrics: r.metrics.leases,
 			}),

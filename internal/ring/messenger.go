@@ -112,6 +112,7 @@ func (r *replica) newEnvelopeLocked() *ringpb.RaftEnvelope {
 	if synced := r.appender.synced; r.gate != nil && synced.Term == r.gate.Term {
 		envelope.SyncedTerm, envelope.SyncedIndex = synced.Term, synced.Index
 	}
+	r.describeComparisonLocked(envelope)
 	return envelope
 }
 
@@ -158,6 +159,7 @@ func (r *replica) receiveMessages(_ context.Context, caller *rpc.Caller, data []
 	if envelope.SenderId == r.status.leaderID {
 		r.messenger.replicatedIndex = envelope.ReplicatedLogIndex
 	}
+	r.receiveComparisonLocked(&envelope)
 	remote.synced = recovery.SelectLater(remote.synced, recovery.Position{Term: envelope.SyncedTerm, Index: envelope.SyncedIndex})
 	if r.gate != nil {
 		if envelope.ConfirmedTerm != r.gate.Term {

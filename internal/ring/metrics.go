@@ -8,12 +8,13 @@ import (
 )
 
 type metrics struct {
-	isLeader, hasLeader, isCurrent, isStandby, term, commitIndex, pointers, diskBytes prometheus.Gauge
+	isLeader, hasLeader, isCurrent, isStandby, isSlow, term, commitIndex, pointers, diskBytes prometheus.Gauge
 
-	appliedEntries, pointerReads, refusedBatches, prunedRows, stateDownloads, exclusions prometheus.Counter
+	appliedEntries, pointerReads, refusedBatches, prunedRows, stateDownloads, exclusions, handovers, pauseSeconds prometheus.Counter
 
-	syncSeconds prometheus.Histogram
-	leases      *lease.TableMetrics
+	syncSeconds  prometheus.Histogram
+	commitPhases *commitPhases
+	leases       *lease.TableMetrics
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -31,6 +32,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		isCurrent:      newGauge("is_current", "1 if this member has proved that its disk is current, and so votes."),
 		isStandby:      newGauge("is_standby", "1 if this member answers current reads without a leader."),
 		exclusions:     newCounter("exclusions_total", "Members that this leader excluded from an in-sync set."),
+		isSlow:         newGauge("is_slow", "1 if the leader finds this member's machine slower than another member's."),
+		handovers:      newCounter("handovers_total", "Attempts of this member to hand over the leadership because its machine is slow."),
+		pauseSeconds:   newCounter("pause_seconds_total", "Time in which this process could not run, measured while the ring is loaded."),
+		commitPhases:   newCommitPhases(registerer),
 		term:           newGauge("term", "The Raft term, which each election increases."),
 		commitIndex:    newGauge("commit_index", "The last transaction that this member has applied."),
 		pointers:       newGauge("pointers", "Identities in memory."),

@@ -31,24 +31,25 @@ const (
 type pacer struct {
 	otherCount atomic.Int64 // requests other than commits, since periodStart
 
-	mutex       sync.Mutex
-	periodStart time.Time
-	commitCount int
-	interval    time.Duration
+	mutex        sync.Mutex
+	periodStart  time.Time
+	commitCount  int
+	commitWeight float64
+	interval     time.Duration
 }
 
-// recordCommit counts a request, and returns the interval for its sender.
-func (p *pacer) recordCommit() time.Duration {
+// recordCommit counts a request that takes weight of the budget, and returns the interval for its sender.
+func (p *pacer) recordCommit(weight float64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.commitCount++
+	p.commitCount, p.commitWeight = p.commitCount+1, p.commitWeight+weight
 	elapsed := time.Since(p.periodStart)
 	if elapsed < pacingPeriod {
 		return p.interval
 	}
 	commitRate, otherRate := float64(p.commitCount)/elapsed.Seconds(), float64(p.otherCount.Swap(0))/elapsed.Seconds()
-	p.periodStart, p.commitCount = time.Now(), 0
-	factor := min(max(commitRate/max(requestBudget-otherRate, minCommitBudget), minIntervalFactor), maxIntervalFactor)
+	factor := min(max(p.commitWeight/elapsed.Seconds()/max(requestBudget-otherRate, minCommitBudget), minIntervalFactor), maxIntervalFactor)
+	p.periodStart, p.commitCount, p.commitWeight = time.Now(), 0, 0
 	if factor > 1 {
 		p.interval = max(p.interval, initialCommitInterval)
 	}

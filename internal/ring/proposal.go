@@ -16,8 +16,12 @@ const (
 	// maxEntrySize limits the batches that are packed into one entry. A larger batch is an entry by itself.
 	maxEntrySize = 1 << 20
 
-	// Batches wait, and so share an entry, while this many entries are uncommitted or unapplied.
-	maxUncommittedProposals = 2
+	// With unpacedProposalCount uncommitted entries, or one while relays are in use, the next entry follows the last by
+	// proposalInterval, because each costs four to six messages for each follower. Batches wait meanwhile, and so share an entry.
+	unpacedProposalCount = 2
+	proposalInterval     = 2 * time.Millisecond
+	// They also wait while this many entries are uncommitted or unapplied.
+	maxUncommittedProposals = 8
 	maxUnappliedProposals   = 16
 
 	// maxQueuedBytes is the size of waiting batches at which more are refused with errkind.Overloaded.
@@ -34,6 +38,13 @@ type proposal struct {
 	done          chan struct{}
 	result        *ringpb.BatchResult
 	err           error
+	entry         *proposedEntry // set with result
+}
+
+// proposedEntry is an entry of the leader's term that is not applied yet.
+type proposedEntry struct {
+	proposals []*proposal
+	times     entryTimes
 }
 
 func failProposals(proposals []*proposal, err error) {
@@ -46,12 +57,17 @@ func failProposals(proposals []*proposal, err error) {
 // commitBatch serves ringpb.MethodCommit. Every error except errkind.OutcomeUnknown means that this request had no
 // effect.
 func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch []byte) (rpc.Message, error) {
+	return r.commitWeightedBatch(ctx, encodedBatch, 1)
+}
+
+// commitWeightedBatch is commitBatch for a request that takes weight of the pacer's budget.
+func (r *replica) commitWeightedBatch(ctx context.Context, encodedBatch []byte, weight float64) (rpc.Message, error) {
 	batch, err := ringpb.DecodeBatch(encodedBatch)
 	if err != nil {
 		return nil, err
 	}
 	r.requestMeter.RecordRequest()
-	response := &ringpb.CommitResponse{RequestIntervalNanoseconds: int64(r.pacer.recordCommit())}
+	response := &ringpb.CommitResponse{RequestIntervalNanoseconds: int64(r.pacer.recordCommit(weight))}
 	var leases *lease.Table
 	if err = r.reservations.BeginAttempt(ctx, batch); err == nil {
 		leases = r.leases.Load()
@@ -79,10 +95,12 @@ func (r *replica) replicateBatch(ctx context.Context, leases *lease.Table, batch
 		return nil, r.newNotLeaderError()
 	}
 	pending := &proposal{encodedBatch: encodedBatch, done: make(chan struct{})}
+	arrivalTime := time.Now()
 	r.nameChanges.Record(batch)
 	if err = leases.BeginChange(batch); err != nil {
 		return nil, err
 	}
+	admissionTime := time.Now()
 	if err = r.admitProposal(pending, leases); err != nil {
 		leases.EndChange(batch)
 		return nil, err
@@ -99,6 +117,7 @@ func (r *replica) replicateBatch(ctx context.Context, leases *lease.Table, batch
 	if pending.err != nil {
 		return nil, pending.err
 	}
+	r.metrics.commitPhases.observeBatch(arrivalTime, admissionTime, &pending.entry.times)
 	if pending.result == nil {
 		return nil, errkind.Unavailable.Errorf("the batch is too old for the ring to know whether it was applied")
 	}
@@ -137,13 +156,15 @@ func (r *replica) admitProposal(pending *proposal, leases *lease.Table) error {
 // proposeLocked packs waiting batches into one entry if the pipeline has space, and reports whether it did.
 func (r *replica) proposeLocked() bool {
 	current, lastIndex := r.leadership, r.status.last.Index
-	if current == nil || len(current.queue) == 0 && current.nextSet == nil && current.idleTicks < ticksPerIdleEntry ||
+	if current == nil || r.advanceHandoverLocked() || len(current.queue) == 0 && current.nextSet == nil && current.idleTicks < ticksPerIdleEntry ||
 		lastIndex-r.status.commit >= maxUncommittedProposals || lastIndex-r.applier.applied.Index >= maxUnappliedProposals {
 		return false
 	}
-	if lastIndex > r.status.commit && r.relay.IsInUse() { // An entry costs six messages for each follower, and packets are then the limit.
+	// No timer ends this wait: the next batch or acknowledgement does.
+	if count := lastIndex - r.status.commit; count > 0 && time.Since(current.proposalTime) < proposalInterval && (count >= unpacedProposalCount || r.relay.IsInUse()) {
 		return false
 	}
+	current.proposalTime = time.Now()
 	entry := &ringpb.Entry{StartsFeed: r.config.AllowsFeed()}
 	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked(), r.config.Now().UnixNano())
 	if entry.InSyncSet, current.nextSet = current.nextSet, nil; entry.InSyncSet != nil {
@@ -167,16 +188,18 @@ func (r *replica) proposeLocked() bool {
 	if r.node.Propose(data) != nil {
 		failProposals(packed, r.newNotLeaderError()) // the leadership is being transferred
 	} else {
-		current.proposed[lastIndex+1] = packed
+		current.proposed[lastIndex+1] = &proposedEntry{proposals: packed, times: entryTimes{proposal: current.proposalTime}}
 	}
 	return true
 }
 
 func (r *replica) finishProposalsLocked(applied recovery.Position, results []*ringpb.BatchResult) {
-	if current := r.leadership; current != nil && current.term == applied.Term {
-		for _, finished := range current.proposed[applied.Index] {
+	if current := r.leadership; current != nil && current.term == applied.Term && current.proposed[applied.Index] != nil {
+		entry := current.proposed[applied.Index]
+		entry.times.apply = time.Now()
+		for _, finished := range entry.proposals {
 			if finished.encodedBatch != nil {
-				finished.result, results = results[0], results[1:]
+				finished.result, finished.entry, results = results[0], entry, results[1:]
 			}
 			close(finished.done)
 		}

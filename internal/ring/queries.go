@@ -27,7 +27,7 @@ func (r *replica) newHeader() *ringpb.Header {
 		MembershipVersion: r.store.GetMembership().Version, CommitIndex: uint64(summary.CommitIndex), CommitUnixNano: summary.CommitUnixNano,
 		ElapsedNanoseconds: int64(summary.Elapsed), Epoch: uint32(summary.Epoch), RetentionNanoseconds: int64(summary.Retention),
 		UnixNano: summary.UnixNano, IsStandby: current.isStandby, HasUndecided: current.hasUndecided, HasFeed: summary.HasFeed,
-		RequestRate: r.requestMeter.GetRate(),
+		RequestRate: r.requestMeter.GetRate(), SlowMemberIds: r.getSlowMemberIDs(),
 	}
 }
 

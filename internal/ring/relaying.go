@@ -3,6 +3,8 @@ package ring
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -18,7 +20,9 @@ func (m relayMember) GetLeaderID() uint64               { return m.r.role.Load()
 func (m relayMember) Execute(ctx context.Context, request *ringpb.RelayRequest) (rpc.Message, error) {
 	switch request.MethodId {
 	case uint32(ringpb.MethodCommit.ID):
-		return m.r.commitBatch(ctx, nil, request.Payload)
+		// Each relay's commits get half of the budget of a leader, which leaves the rest to its reads.
+		relayCount := len(m.GetMembership().Members) - 1 - len(m.r.getSlowMemberIDs())
+		return m.r.commitWeightedBatch(ctx, request.Payload, 2/float64(max(relayCount, 2)))
 	case uint32(ringpb.MethodRead.ID):
 		return m.executeQuery(ctx, ringpb.MethodRead, (*replica).readCurrent, request.Payload)
 	case uint32(ringpb.MethodReadRecords.ID):
@@ -37,6 +41,9 @@ func (m relayMember) executeQuery(ctx context.Context, method *rpc.Method, handl
 }
 
 func (r *replica) relayRequest(ctx context.Context, request *ringpb.RelayRequest) (*ringpb.RelayResult, error) {
+	if request.MethodId == uint32(ringpb.MethodCommit.ID) {
+		defer prometheus.NewTimer(r.metrics.commitPhases.relay).ObserveDuration()
+	}
 	return r.relay.HandleRequest(ctx, request)
 }
 

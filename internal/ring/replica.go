@@ -51,16 +51,17 @@ type replica struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup // every user of storage's files
 
-	role         atomic.Pointer[role]
-	leases       atomic.Pointer[lease.Table] // of leadership, for use without the mutex
-	checkpoints  checkpointTable
-	reservations reservation.Table
-	owners       owner.Table
-	nameChanges  namechange.Table
-	pacer        pacer
-	requestMeter relay.Meter
-	relay        *relay.Service
-	lastMark     mark // owned by the appender
+	role          atomic.Pointer[role]
+	leases        atomic.Pointer[lease.Table] // of leadership, for use without the mutex
+	slowMemberIDs atomic.Pointer[[]uint64]
+	checkpoints   checkpointTable
+	reservations  reservation.Table
+	owners        owner.Table
+	nameChanges   namechange.Table
+	pacer         pacer
+	requestMeter  relay.Meter
+	relay         *relay.Service
+	lastMark      mark // owned by the appender
 
 	mutex      sync.Mutex // release it with unlockAndSend
 	node       *raft.RawNode
@@ -75,6 +76,7 @@ type replica struct {
 	messenger  messenger
 	tail       *insync.Tail
 	standby    standby
+	comparison comparison
 	gate       *commitGate // nil unless the replica is the leader
 	leadership *leadership // nil unless the replica is the leader and has applied an entry of its term
 
@@ -109,7 +111,7 @@ func openReplica(server *Server, onOpenWait func(error)) (*replica, error) {
 	}
 	for _, task := range []func(){
 		r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.reviseFloor, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases,
-		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries, r.maintainSeal, r.watchForSuccessor,
+		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries, r.maintainSeal, r.watchForSuccessor, r.compareMembers,
 	} {
 		r.tasks.Go(task)
 	}
@@ -220,6 +222,7 @@ func (r *replica) handleReadyLocked(ready raft.Ready) {
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.status.term, r.status.commit = ready.GetTerm(), ready.GetCommit()
+		r.recordCommitTimesLocked()
 	}
 	r.tail.Append(ready.Entries)
 	for _, entry := range ready.Entries {
@@ -261,6 +264,9 @@ func (r *replica) publishRoleLocked() {
 	r.metrics.term.Set(float64(next.term))
 	if next.leaderID != previous.leaderID {
 		r.relay.AbandonRequests()
+		if next.leaderID != raft.None {
+			r.comparison.backoff.RecordChange(time.Now())
+		}
 		r.config.Logger.Info("ring leader changed", "leader", r.store.GetMembership().FindByID(next.leaderID).GetName(), "term", next.term)
 	}
 }

@@ -25,6 +25,7 @@ type Tracker struct {
 	members map[uint64]*progress // by Raft ID
 	// exclusions has those that were started, and whether they are complete.
 	exclusions map[exclusionKey]bool
+	avoidedIDs []uint64
 }
 
 type exclusionKey struct{ setIndex, memberID uint64 }
@@ -100,10 +101,13 @@ func (t *Tracker) HandleDisconnection(memberID uint64) {
 	p.isDisconnected, p.isDropped = true, true
 }
 
-// HandleTick drops the members that lag, have restarted or are no voters.
+// SetAvoided replaces the members that are not to be listed, whatever their lag.
+func (t *Tracker) SetAvoided(memberIDs []uint64) { t.avoidedIDs = memberIDs }
+
+// HandleTick drops the members that lag, are avoided, have restarted or are no voters.
 func (t *Tracker) HandleTick(sets []*ringpb.InSyncSet, voters []uint64, now time.Time) {
 	for memberID, p := range t.members {
-		isStalled := p.getLag(now) >= t.limits.StallTimeout
+		isStalled := p.getLag(now) >= t.limits.StallTimeout || slices.Contains(t.avoidedIDs, memberID)
 		if isStalled {
 			p.faultTime = now
 		}

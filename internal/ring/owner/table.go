@@ -3,6 +3,7 @@
 package owner
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 	"sync"
@@ -56,7 +57,7 @@ func (t *Table) Claim(directory id.Identity, claim *ringpb.DirectoryClaim) strin
 	case current == nil:
 		current = &tenure{}
 		t.tenures[directory] = current
-		current.start(address, now)
+		current.start(cmp.Or(strings.Clone(claim.KnownOwner), address), now)
 	case address == current.address && claim.IsRenewal:
 		current.expiry, current.isSlow = now.Add(pointer.OwnerTimeout), claim.IsSlow
 	case !claim.IsRenewal:

@@ -32,6 +32,12 @@ func TestOwnerIsKeptWhileItRenews(t *testing.T) {
 	})
 }
 
+func TestNewLeaderKeepsTheKnownOwner(t *testing.T) {
+	var table Table
+	require.Equal(t, "a", table.Claim(directory, &ringpb.DirectoryClaim{Address: "b", KnownOwner: "a"}))
+	require.Equal(t, "a", table.Claim(directory, &ringpb.DirectoryClaim{Address: "c", KnownOwner: "d"}))
+}
+
 func TestSlowOwnersAreReplacedLessAndLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table

@@ -35,8 +35,9 @@ const (
 type Client struct {
 	transport rpc.Transport
 
-	meter      Meter
-	leaderRate atomic.Uint32
+	meter        Meter
+	leaderRate   atomic.Uint32
+	leaderHeader atomic.Pointer[ringpb.Header]
 
 	mutex                     sync.Mutex
 	offset                    uint32 // selects the relay
@@ -51,8 +52,14 @@ func NewClient(transport rpc.Transport) *Client { return &Client{transport: tran
 func (c *Client) ObserveHeader(header *ringpb.Header) {
 	if header.GetIsLeader() {
 		c.leaderRate.Store(header.RequestRate)
+		if !slices.Equal(header.SlowMemberIds, c.GetSlowMemberIDs()) {
+			c.leaderHeader.Store(header)
+		}
 	}
 }
+
+// GetSlowMemberIDs returns the members that the leader has last found slow. The caller must not change them.
+func (c *Client) GetSlowMemberIDs() []uint64 { return c.leaderHeader.Load().GetSlowMemberIds() }
 
 // Route is the way of one request through a relay.
 type Route struct {
@@ -71,7 +78,11 @@ func (c *Client) FindRoute(membership *ringpb.Membership, leaderID uint64, metho
 	if !isRelayable || c.leaderRate.Load() < max(loadedRequestRate, minClientCount*c.meter.GetRate()) || request.SizeVT() > maxPayloadSize {
 		return nil
 	}
-	followers := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == leaderID })
+	slowIDs := c.GetSlowMemberIDs()
+	followers := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == leaderID || slices.Contains(slowIDs, memberID) })
+	if len(followers) == 1 && len(slowIDs) > 0 && method == ringpb.MethodCommit { // One relay takes no more packets than the leader, so they share them.
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()

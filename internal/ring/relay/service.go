@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -98,32 +97,36 @@ func (s *Service) sendBatch(memberID uint64, batch *outgoingBatch) {
 		}
 	}
 	if batch.confirmation != nil {
-		batch.confirmation.headers = s.probeFollowers(membership, header.MemberId, memberID)
+		batch.confirmation.headers = s.probeFollowers(membership, header, memberID)
 		close(batch.confirmation.done)
 	}
 }
 
-// probeFollowers returns the headers of the further followers that make a majority with this member and the leader.
-func (s *Service) probeFollowers(membership *ringpb.Membership, ownID, leaderID uint64) []*ringpb.Header {
-	others := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == ownID || memberID == leaderID })
-	ctx, cancel := context.WithTimeout(s.lifetime, probeTimeout)
-	defer cancel()
-	offset := s.probeOffset.Load()
-	probes := make([]*ringpb.ProbeResponse, min(max(membership.GetMajority()-2, 0), len(others)))
-	indexes := make([]int, len(probes))
-	for index := range probes {
-		probes[index], indexes[index] = &ringpb.ProbeResponse{}, index
+// probeFollowers returns the headers of the further followers that make a majority with this member and the leader. If that
+// needs a slow one it asks all, and takes the first answers.
+func (s *Service) probeFollowers(membership *ringpb.Membership, own *ringpb.Header, leaderID uint64) (headers []*ringpb.Header) {
+	others := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == own.MemberId || memberID == leaderID })
+	requiredCount := min(max(membership.GetMajority()-2, 0), len(others))
+	probeCount := len(others)
+	if fast := slices.DeleteFunc(slices.Clone(others), func(memberID uint64) bool { return slices.Contains(own.SlowMemberIds, memberID) }); len(fast) >= requiredCount {
+		others, probeCount = fast, requiredCount
 	}
-	goroutine.RunInParallel(indexes, func(index int) {
-		address := membership.FindByID(others[(uint64(offset)+ownID+uint64(index))%uint64(len(others))]).Address
-		if s.transport.Call(ctx, address, ringpb.MethodProbe, &ringpb.ProbeRequest{MembershipVersion: membership.Version}, probes[index]) != nil {
-			probes[index] = nil
-		}
-	})
-	var headers []*ringpb.Header
-	for _, response := range probes {
-		if response.GetHeader().GetIsCurrent() {
-			headers = append(headers, response.Header)
+	offset, answers := s.probeOffset.Load(), make(chan *ringpb.Header, probeCount)
+	for index := range probeCount {
+		go func() {
+			ctx, cancel := context.WithTimeout(s.lifetime, probeTimeout)
+			defer cancel()
+			address := membership.FindByID(others[(uint64(offset)+own.MemberId+uint64(index))%uint64(len(others))]).Address
+			var response ringpb.ProbeResponse
+			if s.transport.Call(ctx, address, ringpb.MethodProbe, &ringpb.ProbeRequest{MembershipVersion: membership.Version}, &response) != nil {
+				response.Header = nil
+			}
+			answers <- response.Header
+		}()
+	}
+	for ; probeCount > 0 && len(headers) < requiredCount; probeCount-- {
+		if header := <-answers; header.GetIsCurrent() {
+			headers = append(headers, header)
 		} else {
 			s.probeOffset.CompareAndSwap(offset, offset+1)
 		}

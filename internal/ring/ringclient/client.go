@@ -78,6 +78,7 @@ type Client struct {
 	owners    ownerCache
 
 	retries, leaderConfirmations, leasedReads, standbyReads prometheus.Counter
+	pacingSeconds, callSeconds                              prometheus.Observer
 	isUnavailable                                           prometheus.Gauge
 }
 
@@ -87,7 +88,12 @@ var _ pointer.Ring = (*Client)(nil)
 func New(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	factory := promauto.With(config.Metrics)
+	phases := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "pumalo_ring_client_commit_phase_seconds", Help: "Time of a transaction before its batch is sent (pacing), and from then until its result (call).",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+	}, []string{"phase"})
 	c := &Client{
+		pacingSeconds: phases.WithLabelValues("pacing"), callSeconds: phases.WithLabelValues("call"),
 		config: config, relays: relay.NewClient(config.Transport),
 		retries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pumalo_ring_client_retries_total", Help: "Requests to the ring leader that were repeated.",

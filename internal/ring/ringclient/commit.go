@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -14,6 +15,7 @@ import (
 
 type pendingCommit struct {
 	transaction *ringpb.Transaction
+	startTime   time.Time
 	done        chan struct{}
 	commit      pointer.Commit
 	err         error
@@ -50,7 +52,7 @@ func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (
 }
 
 func newPendingCommit(transaction *ringpb.Transaction) *pendingCommit {
-	return &pendingCommit{transaction: transaction, done: make(chan struct{})}
+	return &pendingCommit{transaction: transaction, startTime: time.Now(), done: make(chan struct{})}
 }
 
 // AdvanceEpoch implements pointer.Ring.
@@ -107,7 +109,7 @@ type batchSender struct {
 
 // sendBatch commits a batch and sets the result of each of its transactions, or passes them on to smaller batches.
 func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit, blocks *pointer.UnsyncedBlocks) {
-	sender := &batchSender{client: c, commits: commits}
+	sender, sendTime := &batchSender{client: c, commits: commits}, time.Now()
 	var isSettled bool
 	var err error
 	if blocks != nil {
@@ -133,7 +135,10 @@ func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit, blocks
 	c.commits.mutex.Unlock()
 
 	index, refusals := sender.result.GetFirstIndex(), sender.result.GetRefusals()
+	callTime := time.Since(sendTime)
 	for i, pending := range sender.commits {
+		c.pacingSeconds.Observe(sendTime.Sub(pending.startTime).Seconds())
+		c.callSeconds.Observe(callTime.Seconds())
 		switch {
 		case err != nil:
 			pending.err = err

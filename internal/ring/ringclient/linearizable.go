@@ -131,7 +131,7 @@ type followerVerdict struct {
 	isConfirmed bool
 }
 
-// selectFollowers returns the followers that failed least recently. Ties are broken differently by each client.
+// selectFollowers returns the followers that are not slow, and failed least recently. Ties are broken differently by each client.
 func (c *Client) selectFollowers(membership *ringpb.Membership, target *leader) []*ringpb.Member {
 	followers := make([]*ringpb.Member, 0, len(membership.Members))
 	for i := range membership.Members {
@@ -141,9 +141,14 @@ func (c *Client) selectFollowers(membership *ringpb.Membership, target *leader) 
 	}
 	c.reads.mutex.Lock()
 	defer c.reads.mutex.Unlock()
-	slices.SortStableFunc(followers, func(first, second *ringpb.Member) int {
-		return slices.Index(c.reads.failedFollowerIDs, first.Id) - slices.Index(c.reads.failedFollowerIDs, second.Id)
-	})
+	getRank := func(member *ringpb.Member) int {
+		rank := slices.Index(c.reads.failedFollowerIDs, member.Id)
+		if slices.Contains(c.relays.GetSlowMemberIDs(), member.Id) {
+			rank += len(c.reads.failedFollowerIDs) + 1
+		}
+		return rank
+	}
+	slices.SortStableFunc(followers, func(first, second *ringpb.Member) int { return getRank(first) - getRank(second) })
 	return followers[:(len(followers)+1)/2]
 }
 

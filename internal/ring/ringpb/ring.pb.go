@@ -77,7 +77,8 @@ type Header struct {
 	IsStandby            bool                   `protobuf:"varint,13,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`          // the member has no leader, and answers ReadStandby
 	HasUndecided         bool                   `protobuf:"varint,14,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"` // it is a standby that does not know whether some transactions are committed
 	HasFeed              bool                   `protobuf:"varint,15,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
-	RequestRate          uint32                 `protobuf:"varint,17,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"` // the commits and reads a second that the member has recently had, relayed ones included
+	RequestRate          uint32                 `protobuf:"varint,17,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`                // the commits and reads a second that the member has recently had, relayed ones included
+	SlowMemberIds        []uint64               `protobuf:"varint,18,rep,packed,name=slow_member_ids,json=slowMemberIds,proto3" json:"slow_member_ids,omitempty"` // according to the leader
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -222,6 +223,13 @@ func (x *Header) GetRequestRate() uint32 {
 		return x.RequestRate
 	}
 	return 0
+}
+
+func (x *Header) GetSlowMemberIds() []uint64 {
+	if x != nil {
+		return x.SlowMemberIds
+	}
+	return nil
 }
 
 type Member struct {
@@ -1297,6 +1305,7 @@ type DirectoryClaim struct {
 	Load          float32                `protobuf:"fixed32,3,opt,name=load,proto3" json:"load,omitempty"`
 	IsRenewal     bool                   `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	IsSlow        bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	KnownOwner    string                 `protobuf:"bytes,6,opt,name=known_owner,json=knownOwner,proto3" json:"known_owner,omitempty"` // the address that the peer was last told, which a new leader keeps
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1373,13 @@ func (x *DirectoryClaim) GetIsSlow() bool {
 		return x.IsSlow
 	}
 	return false
+}
+
+func (x *DirectoryClaim) GetKnownOwner() string {
+	if x != nil {
+		return x.KnownOwner
+	}
+	return ""
 }
 
 // DirectoryOwner names the peer to which others send their changes of a directory.
@@ -2910,20 +2926,23 @@ func (x *WitnessStatus) GetIsReachable() bool {
 
 // RaftEnvelope carries consecutive Raft messages to one member.
 type RaftEnvelope struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId          uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	SenderId           uint64                 `protobuf:"varint,2,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
-	SenderAddress      string                 `protobuf:"bytes,3,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
-	UnixNano           int64                  `protobuf:"varint,4,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`                                 // the sender's wall clock
-	ReplicatedLogIndex uint64                 `protobuf:"varint,5,opt,name=replicated_log_index,json=replicatedLogIndex,proto3" json:"replicated_log_index,omitempty"` // every member has the log up to here
-	Messages           [][]byte               `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
-	Incarnation        uint64                 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                         // of the sender; zero until its format level allows in-sync sets
-	ConfirmedTerm      uint64                 `protobuf:"varint,8,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"` // with confirmed_index, the last entry that a follower has confirmed
-	ConfirmedIndex     uint64                 `protobuf:"varint,9,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
-	SyncedTerm         uint64                 `protobuf:"varint,10,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"` // with synced_index, the last entry of its own term that a leader has synced
-	SyncedIndex        uint64                 `protobuf:"varint,11,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId             uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	SenderId              uint64                 `protobuf:"varint,2,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	SenderAddress         string                 `protobuf:"bytes,3,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
+	UnixNano              int64                  `protobuf:"varint,4,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`                                 // the sender's wall clock
+	ReplicatedLogIndex    uint64                 `protobuf:"varint,5,opt,name=replicated_log_index,json=replicatedLogIndex,proto3" json:"replicated_log_index,omitempty"` // every member has the log up to here
+	Messages              [][]byte               `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
+	Incarnation           uint64                 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                         // of the sender; zero until its format level allows in-sync sets
+	ConfirmedTerm         uint64                 `protobuf:"varint,8,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"` // with confirmed_index, the last entry that a follower has confirmed
+	ConfirmedIndex        uint64                 `protobuf:"varint,9,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	SyncedTerm            uint64                 `protobuf:"varint,10,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"` // with synced_index, the last entry of its own term that a leader has synced
+	SyncedIndex           uint64                 `protobuf:"varint,11,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
+	Sample                *MemberSample          `protobuf:"bytes,12,opt,name=sample,proto3" json:"sample,omitempty"`                                                             // of a follower
+	SlowMemberIds         []uint64               `protobuf:"varint,13,rep,packed,name=slow_member_ids,json=slowMemberIds,proto3" json:"slow_member_ids,omitempty"`                // from a leader
+	ComparisonNanoseconds int64                  `protobuf:"varint,14,opt,name=comparison_nanoseconds,json=comparisonNanoseconds,proto3" json:"comparison_nanoseconds,omitempty"` // from a leader: for how much longer followers are to take samples
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
@@ -3033,6 +3052,80 @@ func (x *RaftEnvelope) GetSyncedIndex() uint64 {
 	return 0
 }
 
+func (x *RaftEnvelope) GetSample() *MemberSample {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetSlowMemberIds() []uint64 {
+	if x != nil {
+		return x.SlowMemberIds
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetComparisonNanoseconds() int64 {
+	if x != nil {
+		return x.ComparisonNanoseconds
+	}
+	return 0
+}
+
+// MemberSample is a slowness.Sample.
+type MemberSample struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PauseShare      float32                `protobuf:"fixed32,1,opt,name=pause_share,json=pauseShare,proto3" json:"pause_share,omitempty"`
+	SyncNanoseconds int64                  `protobuf:"varint,2,opt,name=sync_nanoseconds,json=syncNanoseconds,proto3" json:"sync_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MemberSample) Reset() {
+	*x = MemberSample{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberSample) ProtoMessage() {}
+
+func (x *MemberSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberSample.ProtoReflect.Descriptor instead.
+func (*MemberSample) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *MemberSample) GetPauseShare() float32 {
+	if x != nil {
+		return x.PauseShare
+	}
+	return 0
+}
+
+func (x *MemberSample) GetSyncNanoseconds() int64 {
+	if x != nil {
+		return x.SyncNanoseconds
+	}
+	return 0
+}
+
 type PollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -3043,7 +3136,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3148,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3161,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -3107,7 +3200,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3212,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3225,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{37}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -3243,7 +3336,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3348,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3361,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{38}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3296,7 +3389,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3401,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3414,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{39}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -3356,7 +3449,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[40]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3461,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[40]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3474,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{40}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -3414,7 +3507,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[41]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3519,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[41]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3532,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{41}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -3460,7 +3553,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[42]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3565,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[42]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3578,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{42}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LogRequest) GetCheckpointId() uint64 {
@@ -3507,7 +3600,7 @@ var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/ring/ringpb/ring.proto\x12\vpumalo.ring\"\a\n" +
-	"\x05Empty\"\xab\x04\n" +
+	"\x05Empty\"\xd3\x04\n" +
 	"\x06Header\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -3528,7 +3621,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"is_standby\x18\r \x01(\bR\tisStandby\x12#\n" +
 	"\rhas_undecided\x18\x0e \x01(\bR\fhasUndecided\x12\x19\n" +
 	"\bhas_feed\x18\x0f \x01(\bR\ahasFeed\x12!\n" +
-	"\frequest_rate\x18\x11 \x01(\rR\vrequestRate\"e\n" +
+	"\frequest_rate\x18\x11 \x01(\rR\vrequestRate\x12&\n" +
+	"\x0fslow_member_ids\x18\x12 \x03(\x04R\rslowMemberIds\"e\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3627,14 +3721,16 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\aclasses\x18\x02 \x01(\fR\aclasses\x12\x1f\n" +
 	"\vname_hashes\x18\x03 \x01(\fR\n" +
-	"nameHashes\"\x94\x01\n" +
+	"nameHashes\"\xb5\x01\n" +
 	"\x0eDirectoryClaim\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x02R\x04load\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12\x17\n" +
-	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\"H\n" +
+	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12\x1f\n" +
+	"\vknown_owner\x18\x06 \x01(\tR\n" +
+	"knownOwner\"H\n" +
 	"\x0eDirectoryOwner\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"0\n" +
@@ -3785,7 +3881,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\rWitnessStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_reachable\x18\x03 \x01(\bR\visReachable\"\x92\x03\n" +
+	"\fis_reachable\x18\x03 \x01(\bR\visReachable\"\xa4\x04\n" +
 	"\fRaftEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -3800,7 +3896,14 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vsynced_term\x18\n" +
 	" \x01(\x04R\n" +
 	"syncedTerm\x12!\n" +
-	"\fsynced_index\x18\v \x01(\x04R\vsyncedIndex\"O\n" +
+	"\fsynced_index\x18\v \x01(\x04R\vsyncedIndex\x121\n" +
+	"\x06sample\x18\f \x01(\v2\x19.pumalo.ring.MemberSampleR\x06sample\x12&\n" +
+	"\x0fslow_member_ids\x18\r \x03(\x04R\rslowMemberIds\x125\n" +
+	"\x16comparison_nanoseconds\x18\x0e \x01(\x03R\x15comparisonNanoseconds\"Z\n" +
+	"\fMemberSample\x12\x1f\n" +
+	"\vpause_share\x18\x01 \x01(\x02R\n" +
+	"pauseShare\x12)\n" +
+	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\"O\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3860,7 +3963,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -3898,13 +4001,14 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*MemberStatus)(nil),   // 33: pumalo.ring.MemberStatus
 	(*WitnessStatus)(nil),  // 34: pumalo.ring.WitnessStatus
 	(*RaftEnvelope)(nil),   // 35: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 36: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 37: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 38: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 39: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 40: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 41: pumalo.ring.Chunk
-	(*LogRequest)(nil),     // 42: pumalo.ring.LogRequest
+	(*MemberSample)(nil),   // 36: pumalo.ring.MemberSample
+	(*PollRequest)(nil),    // 37: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 38: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 39: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 40: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 41: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 42: pumalo.ring.Chunk
+	(*LogRequest)(nil),     // 43: pumalo.ring.LogRequest
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
@@ -3939,13 +4043,14 @@ var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	1,  // 29: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
 	3,  // 30: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
 	34, // 31: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
-	3,  // 32: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	38, // 33: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	36, // 32: pumalo.ring.RaftEnvelope.sample:type_name -> pumalo.ring.MemberSample
+	3,  // 33: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	39, // 34: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -3959,7 +4064,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

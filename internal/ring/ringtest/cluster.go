@@ -3,6 +3,7 @@ package ringtest
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
@@ -58,8 +60,9 @@ type Member struct {
 	// an earlier CrashClone to roll it back.
 	Disk, RuntimeDisk *vfs.MemFS
 
-	ClockOffset atomic.Int64     // nanoseconds added to its wall clock
-	Endpoint    *simnet.Endpoint // of its current or last run
+	ClockOffset  atomic.Int64     // nanoseconds added to its wall clock
+	PausePercent atomic.Int64     // what it measures as its pauses
+	Endpoint     *simnet.Endpoint // of its current or last run
 
 	cluster *Cluster
 	server  *ring.Server
@@ -128,6 +131,9 @@ func (m *Member) NewConfig() ring.Config {
 		Name: m.Name, FS: m.Disk, Directory: DataDirectory, RuntimeFS: m.RuntimeDisk, RuntimeDirectory: "/run", Retention: options.Retention,
 		LeaseClock: lease.ReadWallTime, AllowsFeed: options.AllowsFeed,
 		Now: func() time.Time { return time.Now().Add(time.Duration(m.ClockOffset.Load())) },
+		MeasurePauses: func(ctx context.Context, period time.Duration) (float64, bool) {
+			return float64(m.PausePercent.Load()) / 100, goroutine.Sleep(ctx, period)
+		},
 	}
 	for _, member := range m.cluster.Members {
 		config.InitialMembers = append(config.InitialMembers, ring.Member{Name: member.Name, Address: member.Name})

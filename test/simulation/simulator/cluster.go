@@ -37,6 +37,8 @@ func drawShape() shape {
 }
 
 type cluster struct {
+	hasSlowMembers bool // see measurePauses
+
 	shape
 	network       *simnet.Network
 	machines      []*machine

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/simnet"
 )
@@ -52,10 +54,12 @@ func (c *cluster) injectFaults() {
 	enabled := drawSubset(faults, 2+rand.N(len(faults)/2))
 	maxInterval := drawDuration(time.Second, 8*time.Second)
 	var running sync.WaitGroup
+	c.hasSlowMembers = drawBoolean(0.5)
 	for endTime := time.Now().Add(drawDuration(10*time.Second, 30*time.Second)); time.Now().Before(endTime); time.Sleep(rand.N(maxInterval)) {
 		running.Go(func() { c.injectFault(drawElement(enabled)) })
 	}
 	running.Wait()
+	c.hasSlowMembers = false
 	trace.recordf(faultLevel, "all faults have ended")
 }
 
@@ -116,6 +120,16 @@ func injectPause(m *machine) {
 	m.setPaused(true)
 	waitForFaultDuration()
 	m.setPaused(false)
+}
+
+// measurePauses makes members slow at random, for about 3 s each, so that handovers meet the other faults.
+func (m *machine) measurePauses(ctx context.Context, period time.Duration) (share float64, isKnown bool) {
+	if !m.cluster.hasSlowMembers {
+		m.pauseShare = 0
+	} else if drawBoolean(1.0 / 6) {
+		m.pauseShare = drawElement([]float64{0, 0.5})
+	}
+	return m.pauseShare, goroutine.Sleep(ctx, period)
 }
 
 func injectClockStep(m *machine) {

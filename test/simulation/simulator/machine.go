@@ -24,8 +24,9 @@ type machine struct {
 	disk        *disk
 	tmpfs       *vfs.MemFS
 	clockOffset time.Duration
-	isReserved  bool // by a fault in progress
-	isAlwaysOn  bool // as a witness
+	isReserved  bool    // by a fault in progress
+	isAlwaysOn  bool    // as a witness
+	pauseShare  float64 // that a member measures
 
 	process *process          // nil while the machine is down
 	store   *blockstore.Store // of a peer's latest process, also after that has been killed

@@ -49,6 +49,7 @@ func (m *machine) getMemberConfig() ring.Config {
 	config := ring.Config{
 		Name: m.name, FS: m.disk, Directory: "ring", RuntimeFS: m.tmpfs, RuntimeDirectory: "run",
 		Retention: m.cluster.retention, Now: m.getWallTime, LeaseClock: drawDriftingClock(), Logger: trace.newLogger(m.name),
+		MeasurePauses: m.measurePauses,
 	}
 	for _, name := range m.cluster.listAddresses(rpc.RoleRing) {
 		config.InitialMembers = append(config.InitialMembers, ring.Member{Name: name, Address: name})

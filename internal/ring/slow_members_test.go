@@ -1,0 +1,246 @@
+package ring_test
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringtest"
+	"github.com/pumalo/pumalo/internal/simnet"
+	"github.com/pumalo/pumalo/internal/testenv"
+)
+
+var (
+	modelClientCount = flag.Int("commits.clients", 0, "run TestCommitModel with this many clients")
+	modelRate        = flag.Float64("commits.rate", 30_000, "the commits a second that they offer")
+)
+
+// startPauses holds the messages of members for half of the time, in pauses with a mean of 15 ms, until stop is called.
+func startPauses(f *fixture, members ...*ringtest.Member) (stop func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var tasks sync.WaitGroup
+	for _, member := range members {
+		endpoint := member.Endpoint
+		tasks.Go(func() {
+			member.PausePercent.Store(50)
+			defer member.PausePercent.Store(0)
+			for goroutine.Sleep(ctx, rand.N(30*time.Millisecond)) {
+				for remaining := rand.N[time.Duration](30) * time.Millisecond; remaining >= 0; remaining -= time.Millisecond {
+					endpoint.SetDelay(remaining)
+					time.Sleep(time.Millisecond)
+				}
+			}
+		})
+	}
+	return func() { cancel(); tasks.Wait() }
+}
+
+// newSyncDelay returns a ringtest.Options.WrapFS whose syncs take what getDelay returns.
+func newSyncDelay(getDelay func(*ringtest.Member) time.Duration) func(*ringtest.Member, vfs.FS) vfs.FS {
+	return func(member *ringtest.Member, disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && strings.HasPrefix(operation.Path, ringtest.DataDirectory+"/log") {
+				time.Sleep(getDelay(member))
+			}
+			return nil
+		}))
+	}
+}
+
+func (f *fixture) listInSyncNames() (names []string) {
+	for _, member := range f.waitForStatus("there is a leader", func(status ringclient.Status) bool { return status.Leader != "" }).Members {
+		if member.IsInSync {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+func (f *fixture) waitUntilAllInSync() {
+	f.waitForStatus("every member is in sync", func(ringclient.Status) bool { return len(f.listInSyncNames()) == len(f.Members) })
+}
+
+func TestPausedLeaderHandsOverToAMemberWithoutPauses(t *testing.T) {
+	runWithRing(t, relayRingOptions, func(f *fixture) {
+		f.waitUntilAllInSync()
+		leader, followers := f.waitForLeader(), f.listFollowers()
+		load := startCounterLoad(f, 30, 20*time.Millisecond)
+		defer load.stop()
+		defer startPauses(f, leader, followers[0], followers[1])()
+		time.Sleep(4 * time.Second)
+		assert.Contains(f.t, followers[2:], f.waitForLeader())
+		assert.ElementsMatch(f.t, []string{followers[2].Name, followers[3].Name}, f.listInSyncNames())
+		assert.Less(f.t, time.Duration(load.longestCall.Load()), time.Second, "on the fake clock")
+	})
+}
+
+func TestLeaderWithASlowDiskHandsOver(t *testing.T) {
+	var slow atomic.Pointer[ringtest.Member]
+	options := relayRingOptions
+	options.WrapFS = newSyncDelay(func(member *ringtest.Member) time.Duration {
+		if member == slow.Load() {
+			return 10 * time.Millisecond
+		}
+		return time.Millisecond
+	})
+	runWithRing(t, options, func(f *fixture) {
+		slow.Store(f.waitForLeader())
+		defer startCounterLoad(f, 30, 20*time.Millisecond).stop()
+		time.Sleep(4 * time.Second)
+		assert.NotSame(f.t, slow.Load(), f.waitForLeader())
+	})
+}
+
+func TestLeaderAndInSyncSetStay(t *testing.T) {
+	for name, c := range map[string]struct {
+		clientCount                  int
+		leaderPercent, othersPercent int64
+	}{
+		"all members pause alike": {30, 50, 30},
+		"the ring is not loaded":  {3, 50, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRing(t, relayRingOptions, func(f *fixture) {
+				f.waitUntilAllInSync()
+				leader := f.waitForLeader()
+				for _, member := range f.Members {
+					member.PausePercent.Store(c.othersPercent)
+				}
+				leader.PausePercent.Store(c.leaderPercent)
+				defer startCounterLoad(f, c.clientCount, 20*time.Millisecond).stop()
+				time.Sleep(4 * time.Second)
+				assert.Same(f.t, leader, f.waitForLeader())
+				assert.Len(f.t, f.listInSyncNames(), len(f.Members))
+			})
+		})
+	}
+}
+
+// handoverWatcher is a log that calls onHandover when a leader begins one.
+type handoverWatcher struct{ onHandover atomic.Pointer[func()] }
+
+func (w *handoverWatcher) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("hands over")) {
+		(*w.onHandover.Load())()
+	}
+	return len(line), nil
+}
+
+func TestCommitsContinueIfTheSuccessorNeverHearsOfTheHandover(t *testing.T) {
+	var watcher handoverWatcher
+	options := relayRingOptions
+	options.Logger = slog.New(slog.NewTextHandler(&watcher, nil))
+	runWithRing(t, options, func(f *fixture) {
+		f.waitUntilAllInSync()
+		leader, successor := f.waitForLeader(), f.listFollowers()[0]
+		var handoverCount atomic.Int64
+		watcher.onHandover.Store(new(func() {
+			handoverCount.Add(1)
+			f.Network.SetReachable(leader.Name, successor.Name, false)
+		}))
+		load := startCounterLoad(f, 30, 20*time.Millisecond)
+		for _, member := range f.Members {
+			if member != successor {
+				member.PausePercent.Store(50)
+			}
+		}
+		time.Sleep(3 * time.Second)
+		load.stop()
+		require.EqualValues(f.t, 1, handoverCount.Load())
+		require.Same(f.t, leader, f.waitForLeader())
+		require.Less(f.t, time.Duration(load.longestCall.Load()), 500*time.Millisecond, "on the fake clock")
+	})
+}
+
+func TestSlowFollowersNeitherRelayNorDelayCommitsUntilTheyRecover(t *testing.T) {
+	runWithRing(t, relayRingOptions, func(f *fixture) {
+		f.waitUntilAllInSync()
+		leader, followers := f.waitForLeader(), f.listFollowers()
+		load := startCounterLoad(f, 80, 30*time.Millisecond)
+		defer load.stop()
+		stopPauses := startPauses(f, followers[:2]...)
+		time.Sleep(2 * time.Second)
+		slowEndpoints := []*simnet.Endpoint{followers[0].Endpoint, followers[1].Endpoint}
+		relayedCount := countSentMessages(slowEndpoints, "ring.Relay")
+		load.longestCall.Store(0)
+		assert.Greater(f.t, load.measureRelayedShare(), 0.5)
+		assert.Equal(f.t, relayedCount, countSentMessages(slowEndpoints, "ring.Relay"))
+		assert.Less(f.t, time.Duration(load.longestCall.Load()), 12*time.Millisecond, "on the fake clock")
+		assert.ElementsMatch(f.t, []string{leader.Name, followers[2].Name, followers[3].Name}, f.listInSyncNames())
+		stopPauses()
+		load.stop()
+		f.waitUntilAllInSync()
+	})
+}
+
+// TestCommitModel prints the latency of commits with a round trip of 3 ms and syncs of 1 ms, on the fake clock and without a
+// cost for CPU time or packets. See journal/slow-members.md.
+func TestCommitModel(t *testing.T) {
+	if *modelClientCount == 0 {
+		testenv.SkipOptional(t, "the model needs -commits.clients")
+	}
+	options := ringtest.Options{MemberCount: 5, WitnessCount: 15, WrapFS: newSyncDelay(func(*ringtest.Member) time.Duration { return time.Millisecond })}
+	for name, selectPaused := range map[string]func(*fixture) []*ringtest.Member{
+		"none":            func(*fixture) []*ringtest.Member { return nil },
+		"leader":          func(f *fixture) []*ringtest.Member { return []*ringtest.Member{f.waitForLeader()} },
+		"one follower":    func(f *fixture) []*ringtest.Member { return f.listFollowers()[:1] },
+		"three followers": func(f *fixture) []*ringtest.Member { return f.listFollowers()[:3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRing(t, options, func(f *fixture) {
+				f.Network.SetConditions(simnet.Conditions{MinimumDelay: 1500 * time.Microsecond, MaximumDelay: 1500 * time.Microsecond})
+				f.waitUntilAllInSync()
+				time.Sleep(2 * time.Second)
+				defer startPauses(f, selectPaused(f)...)()
+				latencies := offerCommits(f, 3*time.Second, time.Second)
+				f.t.Logf("p50 %v, p99 %v", latencies[len(latencies)/2].Round(time.Millisecond/10), latencies[len(latencies)*99/100].Round(time.Millisecond/10))
+			})
+		})
+	}
+}
+
+// offerCommits runs an open loop, and returns the sorted latencies of the commits that start after warmUp.
+func offerCommits(f *fixture, warmUp, duration time.Duration) (latencies []time.Duration) {
+	clients := make([]*ringclient.Client, *modelClientCount)
+	for index := range clients {
+		clients[index] = f.NewClient(nil)
+	}
+	var mutex sync.Mutex
+	var commits sync.WaitGroup
+	const step = 250 * time.Microsecond
+	for startTime, count := time.Now(), 0.0; time.Since(startTime) < warmUp+duration; time.Sleep(step) {
+		for ; count < time.Since(startTime).Seconds()**modelRate; count++ {
+			isMeasured := time.Since(startTime) >= warmUp
+			commits.Go(func() {
+				latency := measureDuration(func() {
+					_, err := clients[rand.N(len(clients))].Commit(f.t.Context(), newSwap(id.NewIdentity(), 0, 1))
+					assert.NoError(f.t, err)
+				})
+				if isMeasured {
+					mutex.Lock()
+					defer mutex.Unlock()
+					latencies = append(latencies, latency)
+				}
+			})
+		}
+	}
+	commits.Wait()
+	slices.Sort(latencies)
+	return latencies
+}

@@ -1,0 +1,37 @@
+package slowness
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+)
+
+const (
+	sleepInterval = 2 * time.Millisecond
+	// timerResolution is the lateness of a Go timer in an idle process.
+	timerResolution = time.Millisecond
+	// From maxCPUShare of its processors, the process's own goroutines can be what delays its timers.
+	maxCPUShare = 0.6
+)
+
+// MeasurePauses returns the share of the next period in which this process could not run, whatever kept it from that: a
+// hypervisor, a CPU quota or other processes. It reports false if the process's own load can be the cause.
+func MeasurePauses(ctx context.Context, period time.Duration) (share float64, isKnown bool) {
+	startTime, startCPUTime := time.Now(), readCPUTime()
+	var paused time.Duration
+	for sleepStart := startTime; time.Since(startTime) < period && goroutine.Sleep(ctx, sleepInterval); sleepStart = time.Now() {
+		paused += max(time.Since(sleepStart)-sleepInterval-timerResolution, 0)
+	}
+	elapsed := time.Since(startTime).Seconds()
+	return paused.Seconds() / elapsed, (readCPUTime() - startCPUTime).Seconds() < maxCPUShare*elapsed*float64(runtime.GOMAXPROCS(0))
+}
+
+func readCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
