@@ -363,3 +363,17 @@ The next frame is still about 7 ms slower, which we have not traced.
 ## The relays' control run on 245 machines
 
 The questions: do the relays help or harm at 30,000 saves a second and in the peak, when one cluster alternates between them and direct calls? And where does a peer's CPU time go there? Fewer machines do not load the leader enough.
+
+The build is d4a30f0 with a temporary switch for the relays. The rows ran on one cluster, in this order within each workload. Figures are median/p99 seconds. No answer was wrong.
+
+| | With relays | The leader's stolen time, % | Direct calls | The leader's stolen time, % |
+|---|---|---|---|---|
+| 30,000 saves a second, alternating | 0.085/1.15, 0.053/1.26, 0.043/0.40 | 16, 17, 8 | 0.138/1.53, 0.430/2.08, 0.038/0.38 | 22, 23, 5 |
+| Peak: cold loads | 7.2/21.5 | 23 | 9.4/36.6; one task timed out | 42 |
+| Its frames; its saves | 1.0/2.4; 0.091/0.77 | | 3.1/8.1; 1.53/10.6 | |
+| Frames alone, a second | 332 | 35 | 786 | 4 |
+
+**Every row follows the leader's stolen time more than the switch.** The relays cost nothing visible beside a healthy leader, and seem to protect a starved one, so they stay. The peak's and the frames' pairs are confounded and show no more than that.
+With a healthy leader one directory takes 786 frames a second, so the earlier 233-330 were the ring's limit and not the owner's.
+
+The first crowd took 23.1/33.6 beside TCP's 18.3/22.1, and 13.4 CPU seconds for a GiB. The peak's three slowest machines lost 56-62% of their CPU time, and were idle for 7-8%. The first 90% were idle for 47%.
