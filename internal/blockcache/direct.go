@@ -2,10 +2,10 @@ package blockcache
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
-	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -25,33 +25,31 @@ type directBuffer [maxDirectSize + directAlignment]byte
 
 // directWriter writes large batches with O_DIRECT while the disk keeps up. The mount's page cache already holds what a
 // program has read, and a second copy costs up to 4 CPU-seconds per GiB on a virtual machine (journal/cpu-per-byte.md).
-// Only the writer goroutine uses it.
+// It is safe for concurrent use.
 type directWriter struct {
 	maxQueuedBytes int64
-	resumeTime     time.Time
-	buffer         weak.Pointer[directBuffer] // An idle peer does not keep it.
+	resumeTime     atomic.Pointer[time.Time] // nil before the first pause
 }
+
+var directBuffers = sync.Pool{New: func() any { return new(directBuffer) }}
 
 // tryWrite writes blocks, which have size bytes, at offset. After false the caller must write all of them.
 func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, size int64, queuedBytes *atomic.Int64) bool {
-	startTime := time.Now()
-	if size < minDirectSize || size > maxDirectSize || startTime.Before(w.resumeTime) || file.Fd() == vfs.InvalidFd {
+	startTime, resumeTime := time.Now(), w.resumeTime.Load()
+	if size < minDirectSize || size > maxDirectSize || resumeTime != nil && startTime.Before(*resumeTime) || file.Fd() == vfs.InvalidFd {
 		return false
 	}
-	err := writeDirect(file, w.joinBlocks(blocks, offset), offset)
+	buffer := directBuffers.Get().(*directBuffer)
+	defer directBuffers.Put(buffer)
+	err := writeDirect(file, buffer.joinBlocks(blocks, offset), offset)
 	if err != nil || queuedBytes.Load() > w.maxQueuedBytes {
-		w.resumeTime = time.Now().Add(directPauseFactor * time.Since(startTime))
+		w.resumeTime.Store(new(time.Now().Add(directPauseFactor * time.Since(startTime))))
 	}
 	return err == nil
 }
 
 // joinBlocks copies blocks to an address that equals offset modulo directAlignment.
-func (w *directWriter) joinBlocks(blocks []queuedBlock, offset int64) []byte {
-	buffer := w.buffer.Value()
-	if buffer == nil {
-		buffer = new(directBuffer)
-		w.buffer = weak.Make(buffer)
-	}
+func (buffer *directBuffer) joinBlocks(blocks []queuedBlock, offset int64) []byte {
 	data := buffer[(uintptr(offset)-uintptr(unsafe.Pointer(buffer)))%directAlignment:][:0]
 	for _, block := range blocks {
 		data = append(data, block.data...)

@@ -78,11 +78,11 @@ func TestDirectWritesPauseWhenTheQueueGrows(t *testing.T) {
 		return writer.tryWrite(file, []queuedBlock{{data: make([]byte, batchSize)}}, 0, batchSize, &queuedBytes)
 	}
 	require.True(t, tryWrite())
-	assert.Zero(t, writer.resumeTime)
+	assert.Zero(t, writer.resumeTime.Load())
 
 	queuedBytes.Store(writer.maxQueuedBytes + 1)
 	require.True(t, tryWrite())
-	assert.NotZero(t, writer.resumeTime)
-	writer.resumeTime = time.Now().Add(time.Hour)
+	assert.NotZero(t, writer.resumeTime.Load())
+	writer.resumeTime.Store(new(time.Now().Add(time.Hour)))
 	assert.False(t, tryWrite())
 }

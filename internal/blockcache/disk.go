@@ -47,11 +47,13 @@ type diskTier struct {
 	stop        context.CancelFunc
 	stopped     chan struct{}
 
+	direct directWriter
+
 	// Only the writer goroutine uses these.
-	lastNumber           uint32
-	protected, probation segmentWriter
-	direct               directWriter
-	ghosts               ghostTable
+	lastNumber uint32
+	protected  [maxConcurrentBatches]segmentWriter
+	probation  segmentWriter
+	ghosts     ghostTable
 }
 
 type queuedBlock struct {
@@ -69,7 +71,7 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 		requests:     make(chan func()),
 		stopped:      make(chan struct{}),
 		// The rest of the queue takes what arrives during one slow write.
-		direct: directWriter{maxQueuedBytes: config.getQueueCapacity() - 3*MinQueueCapacity/4},
+		direct: directWriter{maxQueuedBytes: min(config.getQueueCapacity()/2, config.getQueueCapacity()-3*MinQueueCapacity/4)},
 	}
 	d.mu.locations = map[key]location{}
 	d.mu.segments, d.mu.queuedData, d.probation.isProbation = map[uint32]*segment{}, map[key][]byte{}, true

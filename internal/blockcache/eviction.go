@@ -144,7 +144,7 @@ func (d *diskTier) evictSegments(newBytes int64, limit spaceLimit) bool {
 
 // forgetSegment returns the segment with number, and its blocks that were read since it was last renewed.
 func (d *diskTier) forgetSegment(number uint32) (forgotten *segment, hits []indexEntry) {
-	for _, writer := range []*segmentWriter{&d.protected, &d.probation} {
+	for _, writer := range d.listWriters() {
 		if writer.number == number {
 			d.closeSegment(writer)
 		}

@@ -14,6 +14,7 @@ const (
 	maxReservedBytes = 20 << 30
 	// Without Config.DiskBytes it takes half of the rest, or minDefaultBytes if that is more.
 	minDefaultBytes = 10 << 30
+	maxSegmentSize  = 64 << 20
 
 	// The index takes about 50 bytes of memory for each block. So that a crawl of tiny blocks cannot grow it to gigabytes,
 	// it holds one block for each diskBytesPerBlock of Config.DiskBytes and at least minBlockLimit, or else defaultBlockLimit.
@@ -26,7 +27,13 @@ const (
 type spaceLimit struct{ byteCount, blockCount int64 }
 
 // getSegmentSize returns the size at which a segment is closed.
-func (l spaceLimit) getSegmentSize() int64 { return min(l.byteCount/32, 64<<20) }
+func (l spaceLimit) getSegmentSize() int64 { return min(l.byteCount/32, maxSegmentSize) }
+
+// getBatchCount returns how many protected segments may be written at once. They mix blocks of different ages, so they are at
+// most an eighth of the tier.
+func (l spaceLimit) getBatchCount() int {
+	return int(min(max(l.byteCount/maxSegmentSize/8, 1), maxConcurrentBatches))
+}
 
 func (d *diskTier) readSpaceLimit() spaceLimit {
 	limit := spaceLimit{d.config.DiskBytes, max(d.config.DiskBytes/diskBytesPerBlock, minBlockLimit)}

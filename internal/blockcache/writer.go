@@ -3,15 +3,18 @@ package blockcache
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 // The writer appends its queue once that has batchSize bytes, or after writeDelay.
@@ -19,6 +22,18 @@ const (
 	batchSize  = 4 << 20
 	writeDelay = 250 * time.Millisecond
 )
+
+// A backlog is written as up to maxConcurrentBatches batches at once. Each goes to a segment of its own, because a file system
+// serializes the writes that extend one file.
+const maxConcurrentBatches = 8
+
+// batch is one append to a segment.
+type batch struct {
+	writer *segmentWriter
+	blocks []queuedBlock
+	size   int64 // in both files together
+	err    error
+}
 
 // segmentWriter is the state of a segment that is being written.
 type segmentWriter struct {
@@ -68,9 +83,8 @@ func (d *diskTier) writeQueue() {
 	d.mu.Unlock()
 	for len(blocks) > 0 {
 		limit := d.readSpaceLimit()
-		count, _ := measureBatch(blocks, min(batchSize, limit.getSegmentSize()/4))
-		protected, probation := d.splitByAdmission(blocks[:count], limit)
-		if err := errors.Join(d.writeBatch(&d.protected, protected, limit), d.writeBatch(&d.probation, probation, limit)); err != nil {
+		count, batches := d.planBatches(blocks, limit)
+		if err := d.writeBatches(batches, limit); err != nil {
 			d.config.Logger.Warn("cannot write to the disk cache", "error", err)
 			count = len(blocks)
 			failWarmBlocks(blocks, err)
@@ -88,22 +102,58 @@ func measureBatch(blocks []queuedBlock, maxSize int64) (count int, size int64) {
 	return count, size
 }
 
-// writeBatch returns no error if blocks only do not fit.
-func (d *diskTier) writeBatch(writer *segmentWriter, blocks []queuedBlock, limit spaceLimit) error {
-	if len(blocks) == 0 {
-		return nil
+// planBatches divides the first count of blocks into batches, each for another segment.
+func (d *diskTier) planBatches(blocks []queuedBlock, limit spaceLimit) (count int, batches []*batch) {
+	addBatch := func(writer *segmentWriter, blocks []queuedBlock) {
+		if len(blocks) > 0 {
+			_, size := measureBatch(blocks, math.MaxInt64)
+			batches = append(batches, &batch{writer: writer, blocks: blocks, size: size})
+		}
 	}
-	_, size := measureBatch(blocks, math.MaxInt64)
+	var probation []queuedBlock
+	for count < len(blocks) && len(batches) < limit.getBatchCount() && len(probation) == 0 {
+		length, _ := measureBatch(blocks[count:], min(batchSize, limit.getSegmentSize()/4))
+		var protected []queuedBlock
+		protected, probation = d.splitByAdmission(blocks[count:count+length], limit)
+		addBatch(&d.protected[len(batches)], protected)
+		count += length
+	}
+	addBatch(&d.probation, probation)
+	return count, batches
+}
+
+// writeBatches returns no error if batches only do not fit.
+func (d *diskTier) writeBatches(batches []*batch, limit spaceLimit) (err error) {
+	var size int64
+	for _, b := range batches {
+		size += b.size
+	}
 	if !d.evictSegments(0, limit) || size > limit.byteCount || !d.evictSegments(size, limit) {
-		failWarmBlocks(blocks, errkind.NoSpace.Errorf("it has space for %d bytes, and needs %d", max(limit.byteCount, 0), size))
+		for _, b := range batches {
+			failWarmBlocks(b.blocks, errkind.NoSpace.Errorf("it has space for %d bytes, and needs %d", max(limit.byteCount, 0), size))
+		}
 		return nil
 	}
-	if writer.dataFile != nil && !d.hasDataFile(writer.number) {
+	if slices.ContainsFunc(batches, func(b *batch) bool { return b.writer.dataFile != nil && !d.hasDataFile(b.writer.number) }) {
 		d.forgetRemovedSegments()
 	}
-	err := d.appendBlocks(writer, blocks, size)
-	if err != nil || writer.dataSize >= limit.getSegmentSize() {
-		d.closeSegment(writer)
+	for _, b := range batches {
+		if b.writer.dataFile != nil {
+			continue
+		}
+		if b.err = d.createSegment(b.writer); b.err != nil {
+			d.removeSegmentFiles(b.writer.number)
+		}
+	}
+	goroutine.RunInParallel(batches, func(b *batch) {
+		if b.err == nil {
+			b.err = d.appendBlocks(b.writer, b.blocks, b.size)
+		}
+	})
+	for _, b := range batches {
+		if err = cmp.Or(err, b.err); b.err != nil || b.writer.dataSize >= limit.getSegmentSize() {
+			d.closeSegment(b.writer)
+		}
 	}
 	return err
 }
@@ -120,13 +170,7 @@ func (d *diskTier) releaseBlocks(blocks []queuedBlock) {
 }
 
 // appendBlocks appends blocks, which take size bytes in both files together, to the segment of writer.
-func (d *diskTier) appendBlocks(writer *segmentWriter, blocks []queuedBlock, size int64) (err error) {
-	if writer.dataFile == nil {
-		if err := d.createSegment(writer); err != nil {
-			d.removeSegmentFiles(writer.number)
-			return err
-		}
-	}
+func (d *diskTier) appendBlocks(writer *segmentWriter, blocks []queuedBlock, size int64) error {
 	var entries []indexEntry
 	defer func() { d.addEntries(writer.number, writer.isProbation, size, entries) }() // a failed write may have taken the space too
 	offset := writer.dataSize
@@ -174,8 +218,17 @@ func (d *diskTier) writeData(file vfs.File, blocks []queuedBlock, offset, size i
 }
 
 func (d *diskTier) closeSegments() {
-	d.closeSegment(&d.protected)
-	d.closeSegment(&d.probation)
+	for _, writer := range d.listWriters() {
+		d.closeSegment(writer)
+	}
+}
+
+func (d *diskTier) listWriters() []*segmentWriter {
+	writers := []*segmentWriter{&d.probation}
+	for index := range d.protected {
+		writers = append(writers, &d.protected[index])
+	}
+	return writers
 }
 
 func (d *diskTier) closeSegment(writer *segmentWriter) {
