@@ -23,7 +23,7 @@ func newClusterCommand(env *environment) *cobra.Command {
 		Short:   "Run a whole cluster on this machine",
 		Example: "  pumalo cluster up --dir /tmp/studio\n  pumalo cluster down --dir /tmp/studio",
 	}
-	command.AddCommand(newClusterUpCommand(env), newClusterStartCommand(), newClusterDownCommand())
+	command.AddCommand(newClusterUpCommand(env), newClusterAddCommand(env), newClusterStartCommand(), newClusterDownCommand())
 	return command
 }
 
@@ -102,13 +102,14 @@ func createLocalCluster(ctx context.Context, directory string, layout localclust
 }
 
 func restartLocalCluster(command *cobra.Command, cluster *localcluster.Cluster, layout localcluster.Layout) error {
+	created := &localcluster.Cluster{Nodes: slices.DeleteFunc(slices.Clone(cluster.Nodes), func(added *localcluster.Node) bool { return added.IsStorageless })}
 	for _, count := range []struct {
 		flag              string
 		requested, actual int
 	}{
 		{"ring", layout.RingSize, len(cluster.GetRingMembers())},
-		{"peers", layout.PeerCount, len(cluster.GetPeers())},
-		{"mounts", layout.MountCount, len(cluster.GetMounts())},
+		{"peers", layout.PeerCount, len(created.GetPeers())},
+		{"mounts", layout.MountCount, len(created.GetMounts())},
 		{"always-on", layout.AlwaysOnCount, cluster.CountAlwaysOnPeers()},
 	} {
 		if command.Flags().Changed(count.flag) && count.requested != count.actual {
@@ -120,6 +121,44 @@ func restartLocalCluster(command *cobra.Command, cluster *localcluster.Cluster, 
 		return err
 	}
 	return cluster.SetRetention(command.Context(), layout.Retention)
+}
+
+func newClusterAddCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "add --dir DIR --no-storage",
+		Short:   "Enroll and start peers without storage in a running local cluster",
+		Long:    "Enroll the peers at once with one token, and return when they are ready. They get the next free names, such as peer9.",
+		Example: "  pumalo cluster add --dir /tmp/studio --no-storage --peers 20 --mounts 20",
+		Args:    requireArguments(0, 0),
+	}
+	directory := addClusterDirectoryFlag(command)
+	isStorageless := command.Flags().Bool("no-storage", false, "the peers hold no copies, as on cloud nodes (required)")
+	peerCount := command.Flags().Int("peers", 1, "number of peers, 1 to 1000")
+	mountCount := command.Flags().Int("mounts", 0, "number of those peers that get a mount")
+	env.addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !*isStorageless {
+			return newUsageError("--no-storage is required: only peers without storage can be added")
+		}
+		cluster, err := localcluster.Open(*directory)
+		if err != nil {
+			return err
+		}
+		added, err := cluster.AddStoragelessPeers(command.Context(), *peerCount, *mountCount, nil)
+		if err == nil {
+			err = cluster.Start(command.Context(), added...)
+		}
+		if err != nil {
+			return err
+		}
+		return env.printResult(added, func(output io.Writer) {
+			printLine(output, "Peers without storage that are ready: %d, from %s on.", len(added), added[0].Name)
+			for _, peer := range added[:*mountCount] {
+				printLine(output, "Mount:\t%s", formatName(peer.Mount))
+			}
+		})
+	}
+	return command
 }
 
 func newClusterStartCommand() *cobra.Command {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -27,7 +28,8 @@ secret. A ring token also gives access to the certificate authority's key.`,
 	}
 	roleName := command.Flags().String("role", rpc.RolePeer.String(), "role of the enrolled nodes: peer or ring")
 	lifetime := command.Flags().Duration("lifetime", time.Hour, "how long the token is valid, at most 168h")
-	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, _ []string) error {
+	isStorageless := command.Flags().Bool("no-storage", false, "enroll only peers without storage, such as cloud nodes")
+	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, _ []string) (err error) {
 		role := map[string]rpc.Role{rpc.RolePeer.String(): rpc.RolePeer, rpc.RoleRing.String(): rpc.RoleRing}[*roleName]
 		if role == 0 {
 			return newUsageError("--role is %q, expected peer or ring", *roleName)
@@ -35,7 +37,15 @@ secret. A ring token also gives access to the certificate authority's key.`,
 		if *lifetime < time.Second || *lifetime > maxTokenLifetime {
 			return newUsageError("--lifetime is %v, expected 1s to %v", *lifetime, maxTokenLifetime)
 		}
-		token, err := administrator.IssueToken(ctx, role, *lifetime)
+		var token *pki.Token
+		switch {
+		case !*isStorageless:
+			token, err = administrator.IssueToken(ctx, role, *lifetime)
+		case role == rpc.RolePeer:
+			token, err = administrator.IssueStoragelessToken(ctx, *lifetime)
+		default:
+			err = newUsageError("--no-storage applies to peers, and --role is %s", role)
+		}
 		if err != nil {
 			return err
 		}
@@ -50,6 +60,9 @@ type enrolledNodeJSON struct {
 	State       string    `json:"state"`
 	Time        time.Time `json:"time"`
 	FormatLevel uint32    `json:"format_level,omitempty"`
+	// Only a peer without storage has these.
+	IsStorageless bool      `json:"no_storage,omitempty"`
+	Expiry        time.Time `json:"expiry,omitzero"`
 }
 
 func newRingNodesCommand(env *environment) *cobra.Command {
@@ -59,6 +72,11 @@ func newRingNodesCommand(env *environment) *cobra.Command {
 		rows := []enrolledNodeJSON{}
 		for _, state := range []string{"enrolled", "revoked"} {
 			nodes, err := enrollment.ListNodes(ctx, administrator.Ring, state == "revoked")
+			if err == nil && state == "enrolled" {
+				var storageless []enrollment.Node
+				storageless, err = enrollment.ListStoragelessNodes(ctx, administrator.Ring)
+				nodes = append(nodes, storageless...)
+			}
 			if err != nil {
 				return err
 			}
@@ -67,7 +85,8 @@ func newRingNodesCommand(env *environment) *cobra.Command {
 				if listed.Role == 0 { // A restore has lost its enrollment.
 					role = "unknown"
 				}
-				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: role, State: state, Time: listed.Time, FormatLevel: listed.FormatLevel})
+				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: role, State: state, Time: listed.Time, FormatLevel: listed.FormatLevel,
+					IsStorageless: !listed.Expiry.IsZero(), Expiry: listed.Expiry})
 			}
 		}
 		return env.printResult(rows, func(output io.Writer) {
@@ -76,6 +95,9 @@ func newRingNodesCommand(env *environment) *cobra.Command {
 				formatLevel := "-"
 				if row.FormatLevel > 0 {
 					formatLevel = fmt.Sprint(row.FormatLevel)
+				}
+				if row.IsStorageless && row.State == "enrolled" {
+					formatLevel += "\tno storage; expires " + formatTime(row.Expiry) + " if absent"
 				}
 				printLine(output, "%s\t%s\t%s\t%s\t%s", formatName(row.Name), row.Role, row.State, formatTime(row.Time), formatLevel)
 			}

@@ -37,13 +37,16 @@ peer answers, also if the report lists problems. Space is rounded by up to 1 GiB
 		return env.printResult(report, func(output io.Writer) {
 			printRingStatus(output, report.Ring)
 			printLine(output, "Peers:\t%d answering, %d absent", report.PeerCount, len(report.AbsentPeers))
+			if count := len(report.PeersWithoutStorage); count > 0 {
+				printLine(output, "No storage:\t%d further peers", count)
+			}
 			printAlwaysOn(output, report.Storage)
 			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
 			printLine(output, "Archive:\t%s", formatArchive(report.Storage))
 			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d recreated, %d moving\n",
 				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.RecreatedBuckets, report.MovingBuckets)
 			if *shouldListPeers {
-				printPeers(output, report.Storage)
+				printPeers(output, report.Storage, report.PeersWithoutStorage)
 			}
 			printProblems(output, report.Problems)
 		})
@@ -89,7 +92,7 @@ func printAlwaysOn(output io.Writer, storage health.Storage) {
 	}
 }
 
-func printPeers(output io.Writer, storage health.Storage) {
+func printPeers(output io.Writer, storage health.Storage, storageless []health.PeerWithoutStorage) {
 	printLine(output, "  PEER\tSTATE\tADDRESS\tZONE\tBUCKETS\tUSED\tFREE\tUPTIME")
 	for _, peer := range storage.Peers {
 		state := "serving"
@@ -100,6 +103,9 @@ func printPeers(output io.Writer, storage health.Storage) {
 		}
 		printLine(output, "  %s\t%s\t%s\t%s\t%d\t%s\t%s\t%s", formatName(peer.Name), state, formatName(peer.Address), formatName(cmp.Or(peer.Zone, "-")),
 			peer.BucketCount, formatSize(peer.UsedBytes), formatSize(peer.FreeBytes), time.Duration(peer.UptimeSeconds)*time.Second)
+	}
+	for _, peer := range storageless {
+		printLine(output, "  %s\tno-storage\t%s\t%s\t-\t-\t-\t-", formatName(peer.Name), formatName(peer.Address), formatName(cmp.Or(peer.Zone, "-")))
 	}
 	for _, name := range storage.AbsentPeers {
 		printLine(output, "  %s\tabsent", formatName(name))

@@ -40,6 +40,8 @@ type Agent struct {
 	// RequireBucketBits sets these.
 	bucketBits uint32
 	onMismatch func(error)
+	// storageless is nil on a peer with storage.
+	storageless *StoragelessSettings
 
 	mu struct {
 		sync.Mutex
@@ -61,6 +63,17 @@ func (a *Agent) RequireBucketBits(bucketBits int, onMismatch func(error)) {
 	a.bucketBits, a.onMismatch = uint32(bucketBits), onMismatch
 }
 
+// StoragelessSettings describe a peer without storage.
+type StoragelessSettings struct {
+	// Lifetime is how long the peer may be absent. Zero selects DefaultStoragelessLifetime.
+	Lifetime time.Duration
+	Zone     string
+}
+
+// SetStorageless makes this a peer without storage. If its certificate has expired and no member answers, a check-in calls
+// the onMismatch of RequireBucketBits. Call it before the first check-in.
+func (a *Agent) SetStorageless(settings *StoragelessSettings) { a.storageless = settings }
+
 // FindSeeds checks in before the peer joins the overlay. If no member answers, it logs that and finds none.
 func (a *Agent) FindSeeds(ctx context.Context) {
 	a.checkIn(ctx, &enrollmentpb.CheckInRequest{}, a.listSortedAddresses(), func(response *enrollmentpb.CheckInResponse) bool {
@@ -76,7 +89,7 @@ func (a *Agent) RequestBootstrap(ctx context.Context) bool {
 		mayBootstrap = response.MayBootstrap
 		return true
 	})
-	return mayBootstrap
+	return mayBootstrap && a.storageless == nil
 }
 
 // Run checks in periodically, as a node of the overlay, until ctx ends. The first check-in goes to every member and each
@@ -101,6 +114,9 @@ func (a *Agent) Run(ctx context.Context) {
 		if a.identity.Credentials.GetFormatLevel() < pki.MaxFormatLevel && levelInterval < interval {
 			interval, levelInterval = levelInterval, 2*levelInterval
 		}
+		if a.storageless != nil && a.storageless.Lifetime != 0 {
+			interval = min(interval, a.storageless.Lifetime/renewalDivisor/2)
+		}
 		if !goroutine.Sleep(ctx, interval-rand.N(interval/4)) {
 			return
 		}
@@ -121,6 +137,10 @@ func (a *Agent) listSortedAddresses() []string {
 // checkIn sends request to addresses in turn, and applies each response, until isSufficient accepts one.
 func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInRequest, addresses []string, isSufficient func(*enrollmentpb.CheckInResponse) bool) {
 	request.Address, request.FormatLevel = a.transport.Address(), pki.MaxFormatLevel
+	if a.storageless != nil {
+		request.IsStorageless, request.LifetimeSeconds = true, uint32(a.storageless.Lifetime.Seconds())
+		request.ExpiryUnixSeconds = a.identity.Credentials.GetExpiry().Unix()
+	}
 	var seedAddresses []string
 	var failures []error
 	mismatchCounts := map[uint32]int{} // by the members' bucket bits
@@ -150,12 +170,17 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 		}
 	}
 
+	hasFailed, credentials := len(failures) == len(addresses), a.identity.Credentials
+	if hasFailed && ctx.Err() == nil && credentials.ForbidsStorage() && time.Now().After(credentials.GetExpiry()) {
+		a.onMismatch(errkind.Expired.Errorf("the enrollment of peer %s, which has no storage, expired at %s while it did not reach the ring: "+
+			"run `pumalo join` again, with a current token", credentials.Name, credentials.GetExpiry().Format(time.RFC3339)))
+	}
+
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(seedAddresses) > 0 {
 		a.mu.seedAddresses = seedAddresses
 	}
-	hasFailed := len(failures) == len(addresses)
 	if hasFailed && !a.mu.hasFailed && ctx.Err() == nil {
 		a.identity.Logger.Warn("no ring member answers", "error", errors.Join(failures...))
 	}

@@ -29,6 +29,7 @@ type fixture struct {
 	authority    *pki.Authority
 	ring         *ringtest.Cluster
 	certificates sync.Map // by node name
+	servers      []*Server
 }
 
 var serverAddresses = []string{"server1", "server2", "server3"}
@@ -63,8 +64,9 @@ func newFixture(t *testing.T, enrolledNodes ...Node) *fixture {
 		rpc.Handle(gate, gatedMethod, func(_ context.Context, _ *rpc.Caller, request *enrollmentpb.FormatLevel) (*enrollmentpb.FormatLevel, error) {
 			return request, nil
 		})
-		f.startTask(NewServer(certifyingRegistry{transport, &f.certificates},
-			ServerConfig{Gate: gate, Identity: identity, Authority: f.authority, Transport: transport, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}).Run)
+		f.servers = append(f.servers, NewServer(certifyingRegistry{transport, &f.certificates},
+			ServerConfig{Gate: gate, Identity: identity, Authority: f.authority, Transport: transport, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}))
+		f.startTask(f.servers[len(f.servers)-1].Run)
 	}
 	time.Sleep(maxRevocationAge)
 	return f

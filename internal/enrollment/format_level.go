@@ -31,6 +31,8 @@ const (
 	FormatLevelDirectoryLogs = 4
 	// FormatLevelNonces allows a nonce in the root of a version.
 	FormatLevelNonces = 4
+	// FormatLevelStoragelessPeers allows peers without storage, which a collection by an earlier release would not ask.
+	FormatLevelStoragelessPeers = 5
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key
@@ -90,7 +92,14 @@ func raiseClusterLevel(ctx context.Context, ring pointer.Ring) (level uint32, ou
 	if level, err = decodeLevel(records[0]); err != nil || level >= pki.MaxFormatLevel {
 		return level, nil, err
 	}
+	running, err := ListRunningStoragelessPeers(ctx, ring) // A departed one is refused if it returns with a lower level.
+	if err != nil {
+		return level, nil, err
+	}
 	nodes, err := ListNodes(ctx, ring, false)
+	for _, peer := range running {
+		nodes = append(nodes, Node{Name: peer.Name, FormatLevel: peer.FormatLevel})
+	}
 	for _, node := range nodes {
 		if node.FormatLevel < pki.MaxFormatLevel {
 			outdatedNames = append(outdatedNames, node.Name)
@@ -122,11 +131,16 @@ func loadNodeLevels(ctx context.Context, ring pointer.Ring, nodes []Node) error 
 
 // FetchFormatLevel learns the cluster's level now, instead of at the next check-in.
 func (i *Identity) FetchFormatLevel(ctx context.Context, ring pointer.Ring) error {
-	records, err := ring.ReadRecords(ctx, []string{clusterLevelKey})
-	if err != nil {
-		return err
-	}
-	level, err := decodeLevel(records[0])
+	level, err := ReadFormatLevel(ctx, ring)
 	i.raiseFormatLevel(level)
 	return err
+}
+
+// ReadFormatLevel returns the cluster's level.
+func ReadFormatLevel(ctx context.Context, ring pointer.Ring) (uint32, error) {
+	records, err := ring.ReadRecords(ctx, []string{clusterLevelKey})
+	if err != nil {
+		return 0, err
+	}
+	return decodeLevel(records[0])
 }

@@ -37,6 +37,23 @@ type Node struct {
 	Time      time.Time // of the enrollment, or of the revocation
 	// FormatLevel is the highest that an enrolled node reads.
 	FormatLevel uint32
+	// Expiry is that of the certificate of a peer without storage, and zero for any other node.
+	Expiry time.Time
+}
+
+func encodeNode(node Node) []byte {
+	message := &enrollmentpb.Enrollment{Name: node.Name, Role: uint32(node.Role), PublicKey: node.PublicKey}
+	if !node.Expiry.IsZero() {
+		message.ExpiryUnixSeconds = node.Expiry.Unix()
+	}
+	value, _ := message.MarshalVT() // generated marshalers do not fail
+	return value
+}
+
+// isRecordOf reports whether record enrolls the key and role of node.
+func isRecordOf(record pointer.Record, node Node) bool {
+	recorded, err := decodeNode(record, false)
+	return err == nil && recorded.Role == node.Role && bytes.Equal(recorded.PublicKey, node.PublicKey)
 }
 
 func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
@@ -44,7 +61,11 @@ func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
 	if err := message.UnmarshalVT(record.Value); err != nil {
 		return Node{}, errkind.Corrupt.Errorf("decode ring record %q: %w", record.Key, err)
 	}
-	return Node{Name: message.Name, Role: rpc.Role(message.Role), PublicKey: message.PublicKey, IsRevoked: isRevoked, Time: record.Time}, nil
+	node := Node{Name: message.Name, Role: rpc.Role(message.Role), PublicKey: message.PublicKey, IsRevoked: isRevoked, Time: record.Time}
+	if message.ExpiryUnixSeconds != 0 {
+		node.Expiry = time.Unix(message.ExpiryUnixSeconds, 0)
+	}
+	return node, nil
 }
 
 func getRevocationKey(publicKey []byte) string { return revokedPrefix + hex.EncodeToString(publicKey) }
@@ -52,7 +73,7 @@ func getRevocationKey(publicKey []byte) string { return revokedPrefix + hex.Enco
 // CheckNameIsUnused fails if hasRecord, which reads a backup, finds an enrollment of name. Its key could not be revoked beside
 // a ring member of that name.
 func CheckNameIsUnused(name string, hasRecord func(key string) bool) error {
-	if hasRecord(enrolledPrefix + name) {
+	if hasRecord(enrolledPrefix+name) || hasRecord(storagelessPrefix+name) {
 		return errkind.Exists.Errorf("node name %q is enrolled with another key in the backup: choose another with --name", name)
 	}
 	return nil
@@ -60,34 +81,45 @@ func CheckNameIsUnused(name string, hasRecord func(key string) bool) error {
 
 // registerNode binds the name of node to its key, and records its format level. Repeating it is harmless; any other
 // use of the name is refused. Without hasToken, it revokes an unknown key whose name was revoked since the last restore.
+// A peer that has gained or lost its storage gives up its former record.
 func registerNode(ctx context.Context, ring pointer.Ring, node Node, hasToken bool) error {
-	value, err := (&enrollmentpb.Enrollment{Name: node.Name, Role: uint32(node.Role), PublicKey: node.PublicKey}).MarshalVT()
-	if err != nil {
-		return err
+	ownKey, formerKey, isStorageless := enrolledPrefix+node.Name, storagelessPrefix+node.Name, !node.Expiry.IsZero()
+	if isStorageless {
+		ownKey, formerKey = formerKey, ownKey
 	}
 	for {
-		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + node.Name, getRevocationKey(node.PublicKey), clusterLevelKey, getNodeLevelKey(node.PublicKey),
-			revokedNamePrefix + node.Name})
+		records, err := ring.ReadRecords(ctx, []string{ownKey, getRevocationKey(node.PublicKey), clusterLevelKey, getNodeLevelKey(node.PublicKey),
+			revokedNamePrefix + node.Name, formerKey})
 		if err != nil {
 			return err
 		}
-		isEnrolled := bytes.Equal(records[0].Value, value)
+		own, revokedName, former := records[0], records[4], records[5]
+		isEnrolled, wasEnrolled := isRecordOf(own, node), isRecordOf(former, node)
 		switch {
 		case records[1].Revision != 0:
 			return errkind.AccessDenied.Errorf("the key of node %q has been revoked: delete its credentials directory to enroll with a new key", node.Name)
-		case !isEnrolled && !hasToken && records[4].Revision > ring.GetRestoredIndex():
-			_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{{Key: getRevocationKey(node.PublicKey), Value: value}}})
+		case !isEnrolled && !wasEnrolled && !hasToken && revokedName.Revision > ring.GetRestoredIndex():
+			_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{{Key: getRevocationKey(node.PublicKey), Value: encodeNode(node)}}})
 			return err
-		case records[0].Revision != 0 && !isEnrolled:
+		case own.Revision != 0 && !isEnrolled, former.Revision != 0 && !wasEnrolled:
 			return errkind.Exists.Errorf("node name %q is enrolled with another key: choose another name, or release it with `pumalo ring revoke %[1]s`", node.Name)
+		case wasEnrolled && isStorageless && hasToken:
+			return errkind.Exists.Errorf("peer %q is enrolled with storage: run `pumalo peer drain`, and restart it with `storage = false` under [peer]", node.Name)
 		}
-		writes, err := planLevelWrites(node, isEnrolled, records[2], records[3])
+		var writes []pointer.RecordWrite
+		if isStorageless {
+			writes = planStoragelessWrites(node, own)
+		} else if writes, err = planLevelWrites(node, isEnrolled, records[2], records[3]); len(writes) > 0 && !isEnrolled {
+			writes = append(writes, pointer.RecordWrite{Key: ownKey, Value: encodeNode(node)})
+		}
 		if len(writes) == 0 {
 			return err
 		}
-		if !isEnrolled {
-			writes = append(writes, pointer.RecordWrite{Key: enrolledPrefix + node.Name, Value: value},
-				pointer.RecordWrite{Action: pointer.CheckRecord, Key: records[4].Key, ExpectedRevision: records[4].Revision})
+		if wasEnrolled {
+			writes = append(writes, planRemoval(node, former)...)
+		} else if !isEnrolled {
+			writes = append(writes, pointer.RecordWrite{Action: pointer.CheckRecord, Key: formerKey},
+				pointer.RecordWrite{Action: pointer.CheckRecord, Key: revokedName.Key, ExpectedRevision: revokedName.Revision})
 		}
 		_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: append(writes, pointer.RecordWrite{Action: pointer.CheckRecord, Key: getRevocationKey(node.PublicKey)})})
 		if !errors.Is(err, errkind.Stale) {
@@ -100,12 +132,15 @@ func registerNode(ctx context.Context, ring pointer.Ring, node Node, hasToken bo
 // revokes, at its next check-in, a key that was enrolled under name after the backup.
 func RevokeNode(ctx context.Context, ring pointer.Ring, name string) error {
 	for {
-		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name})
+		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name, storagelessPrefix + name})
 		if err != nil {
 			return err
 		}
+		if records[1].Revision != 0 {
+			slices.Reverse(records)
+		}
 		isEnrolled, isRestored := records[0].Revision != 0, ring.GetRestoredIndex() != 0
-		writes := []pointer.RecordWrite{{Action: pointer.CheckRecord, Key: records[0].Key}}
+		writes := []pointer.RecordWrite{{Action: pointer.CheckRecord, Key: records[0].Key}, {Action: pointer.CheckRecord, Key: records[1].Key}}
 		if isEnrolled {
 			node, err := decodeNode(records[0], false)
 			if err != nil {
@@ -137,12 +172,20 @@ func checkNameWasEnrolled(ctx context.Context, ring pointer.Ring, name string) e
 
 // planRevocation returns the writes that revoke node, whose enrollment is record.
 func planRevocation(node Node, record pointer.Record) []pointer.RecordWrite {
-	return []pointer.RecordWrite{
-		{Action: pointer.DeleteRecord, Key: record.Key, ExpectedRevision: record.Revision},
-		{Key: getRevocationKey(node.PublicKey), Value: record.Value, ExpectedRevision: pointer.AnyRevision},
-		{Action: pointer.DeleteRecord, Key: getNodeLevelKey(node.PublicKey), ExpectedRevision: pointer.AnyRevision},
-		{Action: pointer.DeleteRecord, Key: lostPrefix + node.Name, ExpectedRevision: pointer.AnyRevision},
+	return append(planRemoval(node, record), pointer.RecordWrite{Key: getRevocationKey(node.PublicKey), Value: record.Value, ExpectedRevision: pointer.AnyRevision})
+}
+
+// planRemoval returns the writes that delete record, an enrollment of node, and the records that depend on it.
+func planRemoval(node Node, record pointer.Record) []pointer.RecordWrite {
+	dependentKeys := []string{getNodeLevelKey(node.PublicKey), lostPrefix + node.Name}
+	if record.Key == storagelessPrefix+node.Name {
+		dependentKeys = []string{presencePrefix + node.Name}
 	}
+	writes := []pointer.RecordWrite{{Action: pointer.DeleteRecord, Key: record.Key, ExpectedRevision: record.Revision}}
+	for _, key := range dependentKeys {
+		writes = append(writes, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: key, ExpectedRevision: pointer.AnyRevision})
+	}
+	return writes
 }
 
 // repeatRevocations revokes those of knownKeys that listedKeys lacks and the ring has lost in a restore or recovery.
@@ -186,7 +229,8 @@ func repeatRevocations(ctx context.Context, ring pointer.Ring, knownKeys, listed
 	return err
 }
 
-// ListNodes returns the enrolled nodes in name order, or the revoked ones. It needs a ring majority.
+// ListNodes returns the enrolled nodes other than the peers without storage in name order, or all revoked ones. It needs a
+// ring majority.
 func ListNodes(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, error) {
 	nodes, err := listNodeRecords(ctx, ring, isRevoked)
 	if err != nil || isRevoked {
@@ -197,10 +241,13 @@ func ListNodes(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, 
 
 // listNodeRecords is ListNodes without Node.FormatLevel.
 func listNodeRecords(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, error) {
-	prefix := enrolledPrefix
 	if isRevoked {
-		prefix = revokedPrefix
+		return listNodesWithPrefix(ctx, ring, revokedPrefix, true)
 	}
+	return listNodesWithPrefix(ctx, ring, enrolledPrefix, false)
+}
+
+func listNodesWithPrefix(ctx context.Context, ring pointer.Ring, prefix string, isRevoked bool) ([]Node, error) {
 	records, err := ring.ListRecords(ctx, prefix, false)
 	if err != nil {
 		return nil, err

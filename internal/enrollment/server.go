@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -41,9 +42,12 @@ type ServerConfig struct {
 type Server struct {
 	config ServerConfig
 	// registeredKeys maps public keys, as strings, to the format level that the ring has recorded or is about to.
+	// For a peer without storage it has the recorded expiry instead, in Unix seconds.
 	registeredKeys sync.Map
 	// peerAddresses maps public keys to the address of their last check-in.
 	peerAddresses sync.Map
+	// storagelessCallers has a storagelessCaller for each key of peerAddresses that is of a peer without storage.
+	storagelessCallers sync.Map
 	// outdatedNodeCount is the number of nodes that held the format level back at the last check of Run.
 	outdatedNodeCount int
 
@@ -58,7 +62,11 @@ type Server struct {
 // NewServer registers the handlers on registry. The caller runs Run.
 func NewServer(registry rpc.Registry, config ServerConfig) *Server {
 	s := &Server{config: config}
-	rpc.Handle(registry, enrollMethod, s.handleEnroll)
+	for _, method := range []*rpc.Method{enrollMethod, enrollStoragelessMethod} {
+		rpc.Handle(registry, method, func(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.EnrollRequest) (*enrollmentpb.EnrollResponse, error) {
+			return s.enrollNode(ctx, caller, request, method == enrollStoragelessMethod)
+		})
+	}
 	rpc.Handle(registry, checkInMethod, s.handleCheckIn)
 	return s
 }
@@ -73,6 +81,7 @@ func (s *Server) Run(ctx context.Context) {
 			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing, pki.MaxFormatLevel)
 			s.refreshFormatLevel(ctx)
 		}
+		s.forgetDepartedCallers()
 		interval := refreshInterval
 		if credentials.GetFormatLevel() < pki.MaxFormatLevel && levelInterval < interval {
 			interval, levelInterval = levelInterval, 2*levelInterval
@@ -155,7 +164,7 @@ func (s *Server) ensureRegistered(ctx context.Context, certificate *x509.Certifi
 	}()
 }
 
-func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.EnrollRequest) (*enrollmentpb.EnrollResponse, error) {
+func (s *Server) enrollNode(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.EnrollRequest, isStorageless bool) (*enrollmentpb.EnrollResponse, error) {
 	response := &enrollmentpb.EnrollResponse{BucketBits: uint32(s.config.Settings.BucketBits), AllowSameMachine: s.config.Settings.AllowSameMachine}
 	role := rpc.RolePeer
 	if caller.Role == rpc.RoleRingToken {
@@ -167,7 +176,18 @@ func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *
 	if err != nil {
 		return nil, err
 	}
-	if response.Certificate, err = s.config.Authority.IssueCertificate(request.Name, role, request.PublicKey, time.Now().Add(pki.CertificateLifetime)); err != nil {
+	switch {
+	case isStorageless:
+		if err = CheckStoragelessLevel(response.FormatLevel); err == nil {
+			node.Expiry = getStoragelessExpiry(decodeLifetime(request.LifetimeSeconds))
+			response.Certificate, err = s.config.Authority.IssueStoragelessCertificate(request.Name, request.PublicKey, node.Expiry)
+		}
+	case pki.ForbidsStorage(caller.Certificate):
+		err = errkind.AccessDenied.Errorf("the token enrolls only peers without storage")
+	default:
+		response.Certificate, err = s.config.Authority.IssueCertificate(request.Name, role, request.PublicKey, time.Now().Add(pki.CertificateLifetime))
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := registerNode(ctx, s.config.Ring, node, true); err != nil {
@@ -185,6 +205,9 @@ func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *
 }
 
 func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.CheckInRequest) (*enrollmentpb.CheckInResponse, error) {
+	if err := s.recordCaller(caller, request); err != nil {
+		return nil, err
+	}
 	nodeLevel, clusterLevel := max(request.FormatLevel, 1), s.config.Identity.Credentials.GetFormatLevel()
 	err := checkNodeLevel(caller.Name, nodeLevel, clusterLevel)
 	if s.config.Gate.recordCheckIn(caller.Name, err); err != nil {
@@ -193,20 +216,24 @@ func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request 
 	if err := s.checkNotCloned(ctx, caller, request); err != nil {
 		return nil, err
 	}
-	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer, nodeLevel)
-	response := &enrollmentpb.CheckInResponse{FormatLevel: clusterLevel, RenewedCertificate: s.renewIfDue(caller.Certificate, rpc.RolePeer),
-		BucketBits: uint32(s.config.Settings.BucketBits)}
+	response := &enrollmentpb.CheckInResponse{FormatLevel: clusterLevel, BucketBits: uint32(s.config.Settings.BucketBits)}
+	if request.IsStorageless {
+		response.RenewedCertificate = s.extendStorageless(ctx, *caller.Certificate, request)
+	} else {
+		s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer, nodeLevel)
+		response.RenewedCertificate = s.renewIfDue(caller.Certificate, rpc.RolePeer)
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	response.IsCurrent = time.Since(s.mu.refreshTime) < maxRevocationAge
 	response.RevokedKeys = s.config.Identity.Credentials.ListRevokedKeys()
-	if request.IsRequestingBootstrap && time.Since(s.mu.bootstrapTime) > bootstrapInterval {
+	if request.IsRequestingBootstrap && !request.IsStorageless && time.Since(s.mu.bootstrapTime) > bootstrapInterval {
 		response.MayBootstrap, s.mu.bootstrapTime = true, time.Now()
 	}
 	seeds := slices.DeleteFunc(s.mu.seedAddresses, func(address string) bool { return address == request.Address })
 	response.SeedAddresses = slices.Clone(seeds)
-	if request.IsInOverlay || response.MayBootstrap {
+	if request.IsInOverlay && !request.IsStorageless || response.MayBootstrap {
 		seeds = slices.Insert(seeds[:min(len(seeds), maxSeedCount-1)], 0, request.Address)
 	}
 	s.mu.seedAddresses = seeds

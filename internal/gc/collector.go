@@ -76,6 +76,7 @@ type Collector struct {
 	bucketShift int
 
 	eraser      *eraser
+	cacheEraser *cacheEraser // nil on a peer with storage
 	pendingMark pendingMark
 	lastMark    atomic.Pointer[gcpb.Mark]
 
@@ -106,7 +107,9 @@ func New(config Config) *Collector {
 		}),
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
-	c.eraser = newEraser(c)
+	if c.eraser = newEraser(c); config.Overlay.IsLeaf() {
+		c.cacheEraser = newCacheEraser(c.eraser)
+	}
 	c.loadMarkFile()
 	config.Blocks.SetGarbagePredicate(c.isGarbageByLastMark)
 	config.Archive.SetGarbagePredicate(c.isGarbageByLastMark)
@@ -119,8 +122,13 @@ func New(config Config) *Collector {
 	return c
 }
 
-// Start begins to schedule cycles. The peer must have joined the overlay.
+// Start begins to schedule cycles. The peer must have joined the overlay. A peer without storage instead applies the
+// purges that it has missed.
 func (c *Collector) Start() {
+	if c.cacheEraser != nil {
+		c.cacheEraser.start()
+		return
+	}
 	c.background.Go((&scheduler{Collector: c}).runCycles)
 	c.background.Go(c.eraser.runCatchUps)
 	c.background.Go(c.runEpochHolds)

@@ -191,7 +191,7 @@ func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	if err != nil {
 		return err
 	}
-	result, err := c.config.Overlay.Multicast(ctx, beginTopic, payload)
+	result, err := c.config.Overlay.MulticastToAll(ctx, beginTopic, payload)
 	if err != nil {
 		return fmt.Errorf("announce the cycle to the peers: %w", err)
 	}
@@ -206,7 +206,9 @@ func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 			return newOtherRingError(reply.Contact.Name)
 		}
 		hasReplied[reply.Contact.ID], c.uploadEpochs[reply.Contact.Name] = true, math.MaxUint32
-		c.peerAddresses = append(c.peerAddresses, reply.Contact.Address)
+		if !response.IsStorageless {
+			c.peerAddresses = append(c.peerAddresses, reply.Contact.Address)
+		}
 		c.copyCount += response.GetBlockCount()
 		if response.Subscription != nil {
 			c.subscriptions[response.Subscription.Session] = response.Subscription

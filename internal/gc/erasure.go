@@ -103,6 +103,9 @@ func (c *Collector) Erase(ctx context.Context, hold *retention.Hold, watched []i
 
 // Wait returns once the peers have erased, and counts those that failed in Report. It needs no hold.
 func (e *Erasure) Wait(ctx context.Context) error {
+	leaves := e.collector.config.Overlay.MulticastToLeaves(ctx, applyPurgesTopic, nil) // The holders are erasing meanwhile.
+	e.Report.PeerCount += int64(leaves.ReachedCount)
+	e.Report.SkippedPeerCount += int64(leaves.ReachedCount - len(leaves.Replies))
 	e.callPeers(ctx, true)
 	return ctx.Err()
 }

@@ -56,7 +56,7 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 		return nil
 	}
 	if request.RingId != 0 {
-		if ringID := c.confirmRingID(ctx, request.RingId); ringID == 0 {
+		if ringID := c.confirmRingID(ctx, request.RingId); ringID == 0 || ringID != request.RingId && c.cacheEraser != nil {
 			return nil // This peer counts as absent.
 		} else if ringID != request.RingId {
 			reply, _ := (&gcpb.BeginResponse{UsesOtherRing: true}).MarshalVT() // a boolean always encodes
@@ -103,7 +103,9 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 	if request.IsErasing && c.config.Archive.VisitFragments(addBlock) != nil {
 		return nil // This peer starts another cycle later.
 	}
-	response.BlockCount, response.Subscription = &blockCount, c.subscribe(&request, buckets, fenceToken)
+	if response.BlockCount, response.IsStorageless = &blockCount, c.cacheEraser != nil; !response.IsStorageless {
+		response.Subscription = c.subscribe(&request, buckets, fenceToken)
+	}
 	if epoch, hasUpload := c.config.Blocks.GetOldestUploadEpoch(); hasUpload {
 		response.OldestUploadEpoch = new(uint32(epoch))
 	}

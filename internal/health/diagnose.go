@@ -27,7 +27,7 @@ func (l *problemList) add(severity Severity, action, format string, arguments ..
 // FindProblems returns the cluster's problems, critical ones first.
 func (r *Report) FindProblems() []Problem {
 	problems := problemList(append(r.Ring.FindProblems(), r.findStorageProblems()...))
-	if time.Until(r.CertificateExpiry) < certificateWarningPeriod {
+	if time.Until(r.CertificateExpiry) < certificateWarningPeriod && !r.HasShortLivedCertificate {
 		problems.add(Warning, "Check the clocks of this machine and of the ring members. Once it has expired, run `pumalo join` again.",
 			"The certificate of %s has not been renewed, and is valid until %s.", r.Node, r.CertificateExpiry.Format(time.DateOnly))
 	}

@@ -12,6 +12,11 @@ type Report struct {
 	Ring              Ring      `json:"ring"`
 	Storage
 
+	// PeersWithoutStorage have run within the last 90 s. The list is empty without a ring majority.
+	PeersWithoutStorage []PeerWithoutStorage `json:"peers_without_storage"`
+	// HasShortLivedCertificate is set if the reporting peer was enrolled without storage.
+	HasShortLivedCertificate bool `json:"-"`
+
 	HasLastGCFailed bool   `json:"last_gc_failed"`
 	OwnAddressError string `json:"own_address_error,omitempty"` // why the reporting peer does not reach itself
 }
@@ -98,6 +103,14 @@ type Peer struct {
 	IsAlwaysOn    bool    `json:"is_always_on"`
 	DiskError     string  `json:"disk_error,omitempty"` // set while its disk has failed
 	IsRevoked     bool    `json:"is_revoked,omitempty"` // some peers have yet to learn that
+}
+
+// PeerWithoutStorage describes a peer that only caches. Nothing in Storage counts it.
+type PeerWithoutStorage struct {
+	Name     string    `json:"name"`
+	Address  string    `json:"address"`
+	Zone     string    `json:"zone,omitempty"`
+	LastSeen time.Time `json:"last_seen"`
 }
 
 func (p *Peer) acceptsBlocks() bool { return !p.IsDraining && p.DiskError == "" && !p.IsRevoked }

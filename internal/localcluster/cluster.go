@@ -38,6 +38,7 @@ type Node struct {
 	Mount          string `json:"mount,omitempty"`
 	ConfigPath     string `json:"config"`
 	LogPath        string `json:"log"`
+	IsStorageless  bool   `json:"no_storage,omitempty"`
 
 	config *node.Config
 }
@@ -104,7 +105,7 @@ func readNode(directory, name string) (*Node, error) {
 	described := &Node{Name: name, Role: config.GetRole().String(), Address: config.Address, DataDirectory: config.DataDirectory,
 		MetricsAddress: config.MetricsAddress, ConfigPath: configPath, LogPath: filepath.Join(directory, name, "node.log"), config: config}
 	if config.Peer != nil {
-		described.Socket, described.Mount = config.Peer.Socket, config.Peer.Mount
+		described.Socket, described.Mount, described.IsStorageless = config.Peer.Socket, config.Peer.Mount, config.IsStorageless()
 	}
 	return described, nil
 }
@@ -126,7 +127,7 @@ func (c *Cluster) GetNode(name string) (*Node, error) {
 // GetRingMembers returns ring1, ring2 and so on.
 func (c *Cluster) GetRingMembers() []*Node { return c.selectNodes(rpc.RoleRing) }
 
-// GetPeers returns peer1, peer2 and so on. The peers with mounts come first.
+// GetPeers returns peer1, peer2 and so on. The peers with mounts come first, except for those that were added later.
 func (c *Cluster) GetPeers() []*Node { return c.selectNodes(rpc.RolePeer) }
 
 // CountAlwaysOnPeers returns the number of peers that are declared always on.

@@ -17,11 +17,12 @@ import (
 // Up starts every node that is not running, and returns once the cluster accepts writes.
 // After a failure the nodes that did start keep running.
 func (c *Cluster) Up(ctx context.Context) error {
-	peers := c.GetPeers()
+	peers := c.getStoringPeers()
 	// One peer forms the overlay that the others join. Peers with mounts start last, because they create the buckets,
 	// which should be spread over all peers.
 	slices.Reverse(peers)
-	for _, stage := range [][]*Node{c.GetRingMembers(), peers[:1], peers[1:]} {
+	storageless := slices.DeleteFunc(c.GetPeers(), func(peer *Node) bool { return !peer.IsStorageless })
+	for _, stage := range [][]*Node{c.GetRingMembers(), peers[:1], peers[1:], storageless} {
 		if err := c.Start(ctx, stage...); err != nil {
 			return err
 		}
@@ -37,7 +38,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 func (c *Cluster) waitForStorage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	peers := c.GetPeers()
+	peers := c.getStoringPeers()
 	connection, err := rpc.DialLocal(ctx, peers[0].Socket)
 	if err != nil {
 		return err

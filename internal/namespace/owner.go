@@ -86,9 +86,8 @@ func (n *Namespace) claimDirectory(ctx context.Context, directory id.Identity) s
 		ctx, cancel := context.WithTimeout(n.lifetime, forwardTimeout)
 		defer cancel()
 		claim := pointer.DirectoryClaim{Directory: directory, Load: n.GetLoad()}
-		if n.Overlay.IsLeaf() { // A peer without storage may vanish, so it nominates a neighbor, which any volunteer outranks.
-			nominee, _ := n.Overlay.GetNextHop(overlay.HashID(directory[:]))
-			if claim.Nominee, claim.Load = nominee.Address, math.MaxFloat32; claim.Nominee == "" {
+		if n.Overlay.IsLeaf() { // Any peer that claims the directory for itself outranks the nominee.
+			if claim.Nominee, claim.Load = n.ChooseNominee(directory), math.MaxFloat32; claim.Nominee == "" {
 				return "", nil
 			}
 		}
@@ -98,6 +97,13 @@ func (n *Namespace) claimDirectory(ctx context.Context, directory id.Identity) s
 	case <-ctx.Done():
 		return ""
 	}
+}
+
+// ChooseNominee returns the address of the neighbor that takes a role for directory in place of this peer, which has no
+// storage and may vanish. It is empty if no neighbor is usable.
+func (n *Namespace) ChooseNominee(directory id.Identity) string {
+	nominee, _ := n.Overlay.GetNextHop(overlay.HashID(directory[:]))
+	return nominee.Address
 }
 
 // observeOrigin is called for each operation that this peer commits as the owner. It marks directory as contended if its last two

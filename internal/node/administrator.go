@@ -55,19 +55,39 @@ func (a *Administrator) DescribeRing(ctx context.Context) health.Ring {
 
 // IssueToken returns a token that enrolls nodes of role for the given lifetime.
 func (a *Administrator) IssueToken(ctx context.Context, role rpc.Role, lifetime time.Duration) (*pki.Token, error) {
-	status, err := a.Ring.GetStatus(ctx)
+	addresses, err := a.listMemberAddresses(ctx)
 	if err != nil {
 		return nil, err
-	}
-	var addresses []string
-	for _, member := range status.Members {
-		addresses = append(addresses, member.Address)
 	}
 	tokenRole := rpc.RolePeerToken
 	if role == rpc.RoleRing {
 		tokenRole = rpc.RoleRingToken
 	}
 	return a.authority.IssueToken(tokenRole, time.Now().Add(lifetime), addresses)
+}
+
+// IssueStoragelessToken returns a token that enrolls only peers without storage.
+func (a *Administrator) IssueStoragelessToken(ctx context.Context, lifetime time.Duration) (*pki.Token, error) {
+	level, err := enrollment.ReadFormatLevel(ctx, a.Ring)
+	if err == nil {
+		err = enrollment.CheckStoragelessLevel(level)
+	}
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := a.listMemberAddresses(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.authority.IssueStoragelessToken(time.Now().Add(lifetime), addresses)
+}
+
+func (a *Administrator) listMemberAddresses(ctx context.Context) (addresses []string, err error) {
+	status, err := a.Ring.GetStatus(ctx)
+	for _, member := range status.Members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses, err
 }
 
 // RevokeNode refuses to revoke a current ring member, which could cost the ring its majority for good.

@@ -55,6 +55,10 @@ type PeerConfig struct {
 	Machine  string `toml:"machine,omitempty"`
 	AlwaysOn *bool  `toml:"always_on,omitempty"` // nil: the observed uptime decides
 
+	// Storage is nil or true for a peer that stores the cluster's blocks. ExpireAfter applies to any other.
+	Storage     *bool    `toml:"storage,omitempty"`
+	ExpireAfter Duration `toml:"expire_after,omitempty"`
+
 	Capacity    ByteSize `toml:"capacity,omitempty"`
 	MemoryCache ByteSize `toml:"memory_cache,omitempty"`
 	DiskCache   ByteSize `toml:"disk_cache,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/replication"
@@ -21,11 +22,14 @@ const (
 	minByteRate    = 1 << 10
 	minGracePeriod = time.Millisecond
 	maxLabelLength = 63
+	// minStoragelessLifetime keeps a short outage of the ring from ending a running peer's enrollment.
+	minStoragelessLifetime = time.Minute
 )
 
 // Validate returns errkind.Invalid with every problem in the configuration.
 func (c *Config) Validate() error {
-	problems := []error{validateAddress("address", c.Address, true)}
+	isAutomatic := c.IsStorageless() && strings.HasPrefix(c.Address, ":") // see resolveOwnAddress
+	problems := []error{validateAddress("address", c.Address, !isAutomatic)}
 	require := func(condition bool, format string, arguments ...any) {
 		if !condition {
 			problems = append(problems, errkind.Invalid.Errorf(format, arguments...))
@@ -66,6 +70,9 @@ func (c *Config) Validate() error {
 		for key, rate := range map[string]ByteRate{"repair_rate": peer.RepairRate, "serve_rate": peer.ServeRate} {
 			require(rate == 0 || rate >= minByteRate, "peer.%s is %s, expected at least %s per second", key, ByteSize(rate), ByteSize(minByteRate))
 		}
+		lifetime := time.Duration(peer.ExpireAfter)
+		require(lifetime == 0 || lifetime >= minStoragelessLifetime && lifetime <= enrollment.MaxStoragelessLifetime,
+			"peer.expire_after is %s, expected %s to %s", lifetime, minStoragelessLifetime, enrollment.MaxStoragelessLifetime)
 		gracePeriod := time.Duration(peer.RepairGracePeriod)
 		require(gracePeriod == 0 || gracePeriod >= minGracePeriod, "peer.repair_grace_period is %s, expected at least %s", gracePeriod, minGracePeriod)
 		require(peer.ArchiveDelay == 0 || time.Duration(peer.ArchiveDelay) >= minArchiveDelay, "peer.archive_delay is %s, expected at least %s", time.Duration(peer.ArchiveDelay), minArchiveDelay)

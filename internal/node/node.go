@@ -140,7 +140,7 @@ func loadCredentials(config *Config) (*pki.Credentials, error) {
 		return nil, errkind.Invalid.Errorf("the configuration is for role %s, but the certificate in %s has role %s",
 			config.GetRole(), config.CredentialsDirectory, credentials.Role)
 	}
-	return credentials, nil
+	return credentials, checkStorageSetting(config, credentials)
 }
 
 func (p *process) start(ctx context.Context) (err error) {
@@ -157,8 +157,13 @@ func (p *process) start(ctx context.Context) (err error) {
 	if err := p.startMonitoring(ctx); err != nil {
 		return err
 	}
+	p.addresses = loadAddressBook(p.config, p.logger)
+	address, err := p.resolveOwnAddress()
+	if err != nil {
+		return err
+	}
 	p.endpoint, err = retryWhileAddressInUse(ctx, func() (*rpc.Endpoint, error) {
-		return rpc.Listen(rpc.Config{ListenAddress: p.config.getListenAddress(), AdvertisedAddress: p.config.Address,
+		return rpc.Listen(rpc.Config{ListenAddress: p.config.getListenAddress(), AdvertisedAddress: address,
 			Credentials: p.credentials, Logger: p.logger, Metrics: p.metrics})
 	})
 	if err != nil {
@@ -167,7 +172,6 @@ func (p *process) start(ctx context.Context) (err error) {
 	p.addCleanup(p.endpoint.Close)
 	p.identity = &enrollment.Identity{Credentials: p.credentials, Directory: p.config.CredentialsDirectory,
 		CloseConnections: p.endpoint.CloseConnections, Logger: p.logger}
-	p.addresses = loadAddressBook(p.config, p.logger)
 	ringConfig := ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(), OnMembersChanged: p.addresses.setRingAddresses,
 		Logger: p.logger, Metrics: p.metrics}
 	if settings := p.config.Peer; settings != nil {

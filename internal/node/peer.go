@@ -121,19 +121,29 @@ func (p *peer) start(ctx context.Context) error {
 	if err := p.blocks.Start(ctx); err != nil {
 		return err
 	}
-	p.archive.Start()
-	p.startTask(func(ctx context.Context) {
-		witnessService.RunAnnouncements(ctx, witness.Candidacy{Zone: p.config.Peer.Zone, IsAlwaysOn: p.blocks.IsAlwaysOn, GetRingAddresses: p.addresses.getRingAddresses})
-		witnessService.Withdraw(p.addresses.getRingAddresses())
-	})
-	p.blocks.StartVerification(apiConfig.Checker.CheckBlocksAreReadable)
+	if p.config.IsStorageless() {
+		p.announcePresence(ctx)
+	} else {
+		p.archive.Start()
+		p.startTask(func(ctx context.Context) {
+			witnessService.RunAnnouncements(ctx, witness.Candidacy{Zone: p.config.Peer.Zone, IsAlwaysOn: p.blocks.IsAlwaysOn, GetRingAddresses: p.addresses.getRingAddresses})
+			witnessService.Withdraw(p.addresses.getRingAddresses())
+		})
+		p.blocks.StartVerification(apiConfig.Checker.CheckBlocksAreReadable)
+	}
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
 	p.addCleanup(quotas.Close)
 	p.addFinalCleanup(func() error { p.namespace.Close(); return nil })
 	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus, quotas))
-	if err := p.serveWorkstation(apiConfig); err != nil || p.succession == nil {
+	if err := p.serveWorkstation(apiConfig); err != nil {
 		return err
+	}
+	if p.config.IsStorageless() {
+		p.collector.ApplyPurgesToMounts(ctx)
+	}
+	if p.succession == nil {
+		return nil
 	}
 	return p.serveReloads()
 }
@@ -183,7 +193,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	}
 	p.addCleanup(p.archive.Close)
 	p.blocks.SetArchive(p.archive)
-	return nil
+	return p.checkFragmentsAreDrained()
 }
 
 func (p *peer) readRootVersion(ctx context.Context) (id.Version, error) {
@@ -227,7 +237,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 
 	// Handlers precede the socket, because a client that waits through a restart connects at once.
 	var methods rpc.Mux
-	api := localapi.Register(&methods, apiConfig)
+	api := localapi.Register(barrierRegistry{&methods, p.blocks.GetFence().WaitUntilCurrent}, apiConfig)
 	socket, err := rpc.ServeLocal(settings.Socket, &methods)
 	if err != nil {
 		return err
@@ -292,6 +302,9 @@ func (p *peer) measureCapacity(ctx context.Context) (totalBytes, freeBytes int64
 
 // Drain implements localapi.Node.
 func (p *peer) Drain(ctx context.Context) error {
+	if p.config.IsStorageless() {
+		return nil
+	}
 	err := p.archive.Drain(ctx)
 	if err == nil {
 		err = p.blocks.Drain(ctx)
@@ -299,15 +312,17 @@ func (p *peer) Drain(ctx context.Context) error {
 	if err == nil {
 		// A plan that was made meanwhile may not record the drain. The fragments have moved, so an error changes nothing.
 		_ = p.archive.Drain(ctx)
+		return p.markDrained()
 	}
-	if err != nil {
-		p.archive.CancelDrain()
-	}
+	p.archive.CancelDrain()
 	return err
 }
 
 // AcceptLoss implements localapi.Node.
 func (p *peer) AcceptLoss(ctx context.Context) error {
+	if p.config.IsStorageless() {
+		return errkind.NotPermitted.Errorf("peer %s has no storage, and cannot revise the archive's plan: run this on a peer with storage", p.credentials.Name)
+	}
 	return errors.Join(p.blocks.AcceptLoss(ctx), p.archive.AcceptLoss(ctx))
 }
 

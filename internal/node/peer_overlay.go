@@ -21,13 +21,17 @@ const (
 func (p *peer) createOverlayNode() {
 	p.agent = enrollment.NewAgent(p.identity, p.endpoint, p.ring, p.addresses.getRingAddresses)
 	p.agent.RequireBucketBits(p.config.Cluster.BucketBits, p.abort)
+	if p.config.IsStorageless() {
+		p.agent.SetStorageless(p.config.Peer.getStoragelessSettings())
+	}
 	p.overlay = overlay.New(overlay.Config{
-		Self: overlay.Contact{ID: overlay.HashID(p.credentials.GetPublicKey()), Name: p.credentials.Name, Address: p.config.Address,
+		Self: overlay.Contact{ID: overlay.HashID(p.credentials.GetPublicKey()), Name: p.credentials.Name, Address: p.endpoint.Address(),
 			Zone: p.config.Peer.Zone, Machine: cmp.Or(p.config.Peer.Machine, getMachineID())},
 		Transport:    p.endpoint,
 		Seeds:        func() []string { return mergeAddresses(p.agent.GetSeedAddresses(), p.addresses.getPeerAddresses()) },
 		MayBootstrap: p.agent.RequestBootstrap,
-		Logger:       p.logger, Metrics: p.metrics,
+		IsLeaf:       p.config.IsStorageless(), ListLeaves: p.listLeaves,
+		Logger: p.logger, Metrics: p.metrics,
 	})
 	p.addCleanup(p.overlay.Close)
 	p.serveKnownRing()

@@ -113,6 +113,12 @@ func Join(ctx context.Context, configPath string, config *Config, name string, t
 	if role := GetTokenRole(token); role != resolved.GetRole() {
 		return errkind.Invalid.Errorf("%s configures role %s, but the token enrolls role %s", configPath, resolved.GetRole(), role)
 	}
+	var storageless *enrollment.StoragelessSettings
+	if resolved.IsStorageless() {
+		storageless = resolved.Peer.getStoragelessSettings()
+	} else if config.IsStorageless() {
+		return errkind.Exists.Errorf("%s configures a peer with storage: run `pumalo peer drain`, and restart it with `storage = false` under [peer]", configPath)
+	}
 	directory := resolved.CredentialsDirectory
 	lock, err := lockDirectory(directory)
 	if err != nil {
@@ -137,7 +143,7 @@ func Join(ctx context.Context, configPath string, config *Config, name string, t
 	if err != nil {
 		return err
 	}
-	result, err := enrollment.Enroll(ctx, token, name, key)
+	result, err := enrollment.Enroll(ctx, token, name, key, storageless)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 // GetStatus implements localapi.Node.
 func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 	report := &health.Report{Node: p.credentials.Name, CertificateExpiry: p.credentials.GetExpiry()}
+	report.HasShortLivedCertificate, report.PeersWithoutStorage = p.credentials.ForbidsStorage(), []health.PeerWithoutStorage{}
 	var enrolledNodes, revokedNodes []enrollment.Node
 	var queries sync.WaitGroup
 	queries.Go(func() {
@@ -32,6 +34,10 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			defer cancel()
 			enrolledNodes, _ = enrollment.ListNodes(ctx, p.ring, false) // the report is useful without the absent peers
 			revokedNodes, _ = enrollment.ListNodes(ctx, p.ring, true)
+			running, _ := enrollment.ListRunningStoragelessPeers(ctx, p.ring)
+			report.PeersWithoutStorage = sliceutil.Map(running, func(peer enrollment.Presence) health.PeerWithoutStorage {
+				return health.PeerWithoutStorage{Name: peer.Name, Address: peer.Address, Zone: peer.Zone, LastSeen: peer.RenewalTime}
+			})
 			lastCycle, _ := p.collector.GetLastReport(ctx)
 			report.HasLastGCFailed = lastCycle.GetError() != ""
 		}

@@ -53,6 +53,15 @@ func NewAuthority() *Authority { return &Authority{Key: GenerateKey()} }
 
 // IssueCertificate returns a DER certificate that binds publicKey to name and role until expiry.
 func (a *Authority) IssueCertificate(name string, role rpc.Role, publicKey ed25519.PublicKey, expiry time.Time) ([]byte, error) {
+	return a.signCertificate(name, role.String(), publicKey, expiry)
+}
+
+// IssueStoragelessCertificate is IssueCertificate for a peer that may not store blocks.
+func (a *Authority) IssueStoragelessCertificate(name string, publicKey ed25519.PublicKey, expiry time.Time) ([]byte, error) {
+	return a.signCertificate(name, rpc.RolePeer.String()+storagelessSuffix, publicKey, expiry)
+}
+
+func (a *Authority) signCertificate(name, unit string, publicKey ed25519.PublicKey, expiry time.Time) ([]byte, error) {
 	if err := ValidateName(name); err != nil {
 		return nil, err
 	}
@@ -60,7 +69,7 @@ func (a *Authority) IssueCertificate(name string, role rpc.Role, publicKey ed255
 		return nil, errkind.Invalid.Errorf("public key has %d bytes, expected %d", len(publicKey), ed25519.PublicKeySize)
 	}
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: name, OrganizationalUnit: []string{role.String()}},
+		Subject:   pkix.Name{CommonName: name, OrganizationalUnit: []string{unit}},
 		NotBefore: validityStart,
 		NotAfter:  expiry,
 	}
@@ -69,8 +78,12 @@ func (a *Authority) IssueCertificate(name string, role rpc.Role, publicKey ed255
 
 // IssueCredentials returns credentials with a new key pair.
 func (a *Authority) IssueCredentials(name string, role rpc.Role, expiry time.Time) (*Credentials, error) {
+	return a.generateCredentials(name, role.String(), expiry)
+}
+
+func (a *Authority) generateCredentials(name, unit string, expiry time.Time) (*Credentials, error) {
 	key := GenerateKey()
-	certificate, err := a.IssueCertificate(name, role, GetPublicKey(key), expiry)
+	certificate, err := a.signCertificate(name, unit, GetPublicKey(key), expiry)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +13,15 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-var certificateRoles = []rpc.Role{rpc.RoleRing, rpc.RolePeer, rpc.RoleRingToken, rpc.RolePeerToken}
+// storagelessSuffix ends the organizational unit of a peer that may not store blocks, and of a token that enrolls only such
+// peers. A release from before format level 5 does not know these units, and so refuses their connections.
+const storagelessSuffix = "-no-storage"
+
+var rolesByUnit = map[string]rpc.Role{
+	rpc.RoleRing.String(): rpc.RoleRing, rpc.RoleRingToken.String(): rpc.RoleRingToken,
+	rpc.RolePeer.String(): rpc.RolePeer, rpc.RolePeer.String() + storagelessSuffix: rpc.RolePeer,
+	rpc.RolePeerToken.String(): rpc.RolePeerToken, rpc.RolePeerToken.String() + storagelessSuffix: rpc.RolePeerToken,
+}
 
 // Credentials are one party's key and certificate, and its view of whom to trust. They are safe for concurrent use.
 type Credentials struct {
@@ -126,11 +134,16 @@ func (c *Credentials) checkIssuer(leaf *x509.Certificate) error {
 }
 
 // getRole returns zero for an unknown role.
-func getRole(certificate *x509.Certificate) rpc.Role {
-	for _, role := range certificateRoles {
-		if slices.Equal(certificate.Subject.OrganizationalUnit, []string{role.String()}) {
-			return role
-		}
-	}
-	return 0
+func getRole(certificate *x509.Certificate) rpc.Role { return rolesByUnit[getUnit(certificate)] }
+
+func getUnit(certificate *x509.Certificate) string {
+	return strings.Join(certificate.Subject.OrganizationalUnit, ",")
 }
+
+// ForbidsStorage reports whether certificate is limited to peers without storage.
+func ForbidsStorage(certificate *x509.Certificate) bool {
+	return strings.HasSuffix(getUnit(certificate), storagelessSuffix)
+}
+
+// ForbidsStorage reports whether the current certificate is limited to peers without storage.
+func (c *Credentials) ForbidsStorage() bool { return ForbidsStorage(c.GetCertificate().Leaf) }

@@ -28,7 +28,7 @@ func verifyCredentials(verifier, presented *Credentials) (string, rpc.Role, erro
 func TestVerifyChain(t *testing.T) {
 	authority := NewAuthority()
 	verifier := issueCredentials(t, authority, rpc.RolePeer, time.Hour)
-	for _, expectedRole := range certificateRoles {
+	for _, expectedRole := range []rpc.Role{rpc.RoleRing, rpc.RolePeer, rpc.RoleRingToken, rpc.RolePeerToken} {
 		name, role, err := verifyCredentials(verifier, issueCredentials(t, authority, expectedRole, time.Hour))
 		require.NoError(t, err)
 		require.Equal(t, "node1", name)

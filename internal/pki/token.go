@@ -34,7 +34,16 @@ type Token struct {
 
 // IssueToken returns a token of role rpc.RoleRingToken or rpc.RolePeerToken.
 func (a *Authority) IssueToken(role rpc.Role, expiry time.Time, ringAddresses []string) (*Token, error) {
-	credentials, err := a.IssueCredentials("token-"+strings.ToLower(rand.Text()[:8]), role, expiry)
+	return a.generateToken(role.String(), expiry, ringAddresses)
+}
+
+// IssueStoragelessToken returns a token that enrolls only peers without storage.
+func (a *Authority) IssueStoragelessToken(expiry time.Time, ringAddresses []string) (*Token, error) {
+	return a.generateToken(rpc.RolePeerToken.String()+storagelessSuffix, expiry, ringAddresses)
+}
+
+func (a *Authority) generateToken(unit string, expiry time.Time, ringAddresses []string) (*Token, error) {
+	credentials, err := a.generateCredentials("token-"+strings.ToLower(rand.Text()[:8]), unit, expiry)
 	return &Token{Credentials: credentials, RingAddresses: ringAddresses}, err
 }
 

@@ -44,6 +44,8 @@ const (
 var (
 	reportMethod = &rpc.Method{ID: 470, Name: "quota.Report", Callers: rpc.RolePeer, Bulk: true, MaxRequestSize: 16 << 20}
 	queryMethod  = &rpc.Method{ID: 471, Name: "quota.Query", Callers: rpc.RolePeer, Bulk: true, MaxRequestSize: 1 << 20}
+	// A peer without storage has a neighbor become the accountant in its place.
+	findAccountantMethod = &rpc.Method{ID: 472, Name: "quota.FindAccountant", Callers: rpc.RolePeer}
 )
 
 var errNotAccountant = errkind.Unavailable.Errorf("the peer is no longer the accountant of usage")
@@ -88,6 +90,10 @@ func New(config Config) *Service {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	rpc.Handle(config.Namespace.Transport, reportMethod, s.handleReport)
 	rpc.Handle(config.Namespace.Transport, queryMethod, s.handleQuery)
+	rpc.Handle(config.Namespace.Transport, findAccountantMethod, func(ctx context.Context, _ *rpc.Caller, _ *quotapb.Empty) (*quotapb.Accountant, error) {
+		address, err := s.findAccountant(ctx)
+		return &quotapb.Accountant{Address: address}, err
+	})
 	config.Namespace.Policy.SetAccountant(s)
 	s.background.Go(s.runReports)
 	return s
@@ -225,6 +231,14 @@ func (s *Service) findAccountant(ctx context.Context) (address string, err error
 			return "", errkind.Corrupt.Errorf("decode ring record %q: %w", record.Key, err)
 		}
 		return value.Address, record.CheckFormatVersion(int(value.FormatVersion), formatVersion)
+	}
+	if s.Namespace.Overlay.IsLeaf() {
+		nominee := s.Namespace.ChooseNominee(id.RootIdentity)
+		var found quotapb.Accountant
+		if err = s.Namespace.Transport.Call(ctx, nominee, findAccountantMethod, &quotapb.Empty{}, &found); err != nil {
+			s.Namespace.Overlay.ReportFailure(nominee)
+		}
+		return found.Address, err
 	}
 	a := newAccountant(s)
 	if err := a.renewLease(ctx); err != nil {

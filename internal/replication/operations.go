@@ -13,11 +13,13 @@ import (
 
 // Get calls [fetch.Client.Get].
 func (s *Service) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
+	s.fence.WaitUntilCurrent(ctx)
 	return s.fetcher.Get(ctx, hash)
 }
 
 // GetMany calls [fetch.Client.GetMany].
 func (s *Service) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
+	s.fence.WaitUntilCurrent(ctx)
 	return s.fetcher.GetMany(ctx, hashes)
 }
 
@@ -33,6 +35,7 @@ func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) (isL
 
 // GetSlices calls [fetch.Client.GetSlices].
 func (s *Service) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
+	s.fence.WaitUntilCurrent(ctx)
 	return s.fetcher.GetSlices(ctx, requests)
 }
 

@@ -230,6 +230,15 @@ func (c *Cluster) AddPeer() *localcluster.Node {
 	return added
 }
 
+// AddStoragelessPeers enrolls and starts peers without storage, the first mountCount of them with a mount.
+func (c *Cluster) AddStoragelessPeers(peerCount, mountCount int) []*localcluster.Node {
+	c.t.Helper()
+	added, err := c.Cluster.AddStoragelessPeers(c.t.Context(), peerCount, mountCount, c.configure)
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Start(c.t.Context(), added...))
+	return added
+}
+
 // GetMetrics returns a node's counters and gauges by name, each summed over its labels.
 func (c *Cluster) GetMetrics(name string) map[string]float64 {
 	c.t.Helper()

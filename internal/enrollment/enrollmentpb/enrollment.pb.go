@@ -23,14 +23,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Enrollment is the value of the ring records "enrolled/NAME" and "revoked/KEY".
+// Enrollment is the value of the ring records "enrolled/NAME", "storageless/enrolled/NAME" and "revoked/KEY".
 type Enrollment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          uint32                 `protobuf:"varint,2,opt,name=role,proto3" json:"role,omitempty"` // rpc.Role
-	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role              uint32                 `protobuf:"varint,2,opt,name=role,proto3" json:"role,omitempty"` // rpc.Role
+	PublicKey         []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	ExpiryUnixSeconds int64                  `protobuf:"varint,4,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"` // of the certificate of a peer without storage
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Enrollment) Reset() {
@@ -84,6 +85,82 @@ func (x *Enrollment) GetPublicKey() []byte {
 	return nil
 }
 
+func (x *Enrollment) GetExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiryUnixSeconds
+	}
+	return 0
+}
+
+// Presence is the value of the ring record "storageless/running/NAME".
+type Presence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	FormatLevel   uint32                 `protobuf:"varint,4,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Presence) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Presence) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Presence) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Presence) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
+	}
+	return 0
+}
+
 // FormatLevel is the value of the ring records "format/cluster" and "format/node/KEY".
 type FormatLevel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -94,7 +171,7 @@ type FormatLevel struct {
 
 func (x *FormatLevel) Reset() {
 	*x = FormatLevel{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +183,7 @@ func (x *FormatLevel) String() string {
 func (*FormatLevel) ProtoMessage() {}
 
 func (x *FormatLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +196,7 @@ func (x *FormatLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatLevel.ProtoReflect.Descriptor instead.
 func (*FormatLevel) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{1}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FormatLevel) GetLevel() uint32 {
@@ -130,17 +207,18 @@ func (x *FormatLevel) GetLevel() uint32 {
 }
 
 type EnrollRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	FormatLevel   uint32                 `protobuf:"varint,3,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // the highest that the node reads; absent means 1
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey       []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	FormatLevel     uint32                 `protobuf:"varint,3,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`              // the highest that the node reads; absent means 1
+	LifetimeSeconds uint32                 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"` // for which a peer without storage may be absent; zero selects the default
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EnrollRequest) Reset() {
 	*x = EnrollRequest{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +230,7 @@ func (x *EnrollRequest) String() string {
 func (*EnrollRequest) ProtoMessage() {}
 
 func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +243,7 @@ func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollRequest.ProtoReflect.Descriptor instead.
 func (*EnrollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EnrollRequest) GetName() string {
@@ -189,6 +267,13 @@ func (x *EnrollRequest) GetFormatLevel() uint32 {
 	return 0
 }
 
+func (x *EnrollRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
 type RingMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -199,7 +284,7 @@ type RingMember struct {
 
 func (x *RingMember) Reset() {
 	*x = RingMember{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +296,7 @@ func (x *RingMember) String() string {
 func (*RingMember) ProtoMessage() {}
 
 func (x *RingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +309,7 @@ func (x *RingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RingMember.ProtoReflect.Descriptor instead.
 func (*RingMember) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RingMember) GetName() string {
@@ -255,7 +340,7 @@ type EnrollResponse struct {
 
 func (x *EnrollResponse) Reset() {
 	*x = EnrollResponse{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +352,7 @@ func (x *EnrollResponse) String() string {
 func (*EnrollResponse) ProtoMessage() {}
 
 func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +365,7 @@ func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollResponse.ProtoReflect.Descriptor instead.
 func (*EnrollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EnrollResponse) GetCertificate() []byte {
@@ -331,13 +416,16 @@ type CheckInRequest struct {
 	IsInOverlay           bool                   `protobuf:"varint,2,opt,name=is_in_overlay,json=isInOverlay,proto3" json:"is_in_overlay,omitempty"`
 	IsRequestingBootstrap bool                   `protobuf:"varint,3,opt,name=is_requesting_bootstrap,json=isRequestingBootstrap,proto3" json:"is_requesting_bootstrap,omitempty"`
 	FormatLevel           uint32                 `protobuf:"varint,4,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollRequest
+	IsStorageless         bool                   `protobuf:"varint,10,opt,name=is_storageless,json=isStorageless,proto3" json:"is_storageless,omitempty"`
+	LifetimeSeconds       uint32                 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`         // as in EnrollRequest
+	ExpiryUnixSeconds     int64                  `protobuf:"varint,12,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"` // of the newest certificate of a peer without storage; a connection keeps an older one
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CheckInRequest) Reset() {
 	*x = CheckInRequest{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +437,7 @@ func (x *CheckInRequest) String() string {
 func (*CheckInRequest) ProtoMessage() {}
 
 func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +450,7 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
 func (*CheckInRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckInRequest) GetAddress() string {
@@ -393,6 +481,27 @@ func (x *CheckInRequest) GetFormatLevel() uint32 {
 	return 0
 }
 
+func (x *CheckInRequest) GetIsStorageless() bool {
+	if x != nil {
+		return x.IsStorageless
+	}
+	return false
+}
+
+func (x *CheckInRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
+func (x *CheckInRequest) GetExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiryUnixSeconds
+	}
+	return 0
+}
+
 type CheckInResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RevokedKeys        [][]byte               `protobuf:"bytes,1,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
@@ -408,7 +517,7 @@ type CheckInResponse struct {
 
 func (x *CheckInResponse) Reset() {
 	*x = CheckInResponse{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +529,7 @@ func (x *CheckInResponse) String() string {
 func (*CheckInResponse) ProtoMessage() {}
 
 func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +542,7 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
 func (*CheckInResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckInResponse) GetRevokedKeys() [][]byte {
@@ -489,20 +598,28 @@ var File_internal_enrollment_enrollmentpb_enrollment_proto protoreflect.FileDesc
 
 const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"1internal/enrollment/enrollmentpb/enrollment.proto\x12\x11pumalo.enrollment\"S\n" +
+	"1internal/enrollment/enrollmentpb/enrollment.proto\x12\x11pumalo.enrollment\"\x83\x01\n" +
 	"\n" +
 	"Enrollment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\rR\x04role\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\"#\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\x12.\n" +
+	"\x13expiry_unix_seconds\x18\x04 \x01(\x03R\x11expiryUnixSeconds\"z\n" +
+	"\bPresence\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12!\n" +
+	"\fformat_level\x18\x04 \x01(\rR\vformatLevel\"#\n" +
 	"\vFormatLevel\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"e\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\x90\x01\n" +
 	"\rEnrollRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
-	"\fformat_level\x18\x03 \x01(\rR\vformatLevel\":\n" +
+	"\fformat_level\x18\x03 \x01(\rR\vformatLevel\x12)\n" +
+	"\x10lifetime_seconds\x18\v \x01(\rR\x0flifetimeSeconds\":\n" +
 	"\n" +
 	"RingMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -514,12 +631,16 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\vbucket_bits\x18\x04 \x01(\rR\n" +
 	"bucketBits\x12,\n" +
 	"\x12allow_same_machine\x18\x05 \x01(\bR\x10allowSameMachine\x12!\n" +
-	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\"\xa9\x01\n" +
+	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\"\xab\x02\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\ris_in_overlay\x18\x02 \x01(\bR\visInOverlay\x126\n" +
 	"\x17is_requesting_bootstrap\x18\x03 \x01(\bR\x15isRequestingBootstrap\x12!\n" +
-	"\fformat_level\x18\x04 \x01(\rR\vformatLevel\"\x94\x02\n" +
+	"\fformat_level\x18\x04 \x01(\rR\vformatLevel\x12%\n" +
+	"\x0eis_storageless\x18\n" +
+	" \x01(\bR\risStorageless\x12)\n" +
+	"\x10lifetime_seconds\x18\v \x01(\rR\x0flifetimeSeconds\x12.\n" +
+	"\x13expiry_unix_seconds\x18\f \x01(\x03R\x11expiryUnixSeconds\"\x94\x02\n" +
 	"\x0fCheckInResponse\x12!\n" +
 	"\frevoked_keys\x18\x01 \x03(\fR\vrevokedKeys\x12\x1d\n" +
 	"\n" +
@@ -543,18 +664,19 @@ func file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP() []byte
 	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_enrollment_enrollmentpb_enrollment_proto_goTypes = []any{
 	(*Enrollment)(nil),      // 0: pumalo.enrollment.Enrollment
-	(*FormatLevel)(nil),     // 1: pumalo.enrollment.FormatLevel
-	(*EnrollRequest)(nil),   // 2: pumalo.enrollment.EnrollRequest
-	(*RingMember)(nil),      // 3: pumalo.enrollment.RingMember
-	(*EnrollResponse)(nil),  // 4: pumalo.enrollment.EnrollResponse
-	(*CheckInRequest)(nil),  // 5: pumalo.enrollment.CheckInRequest
-	(*CheckInResponse)(nil), // 6: pumalo.enrollment.CheckInResponse
+	(*Presence)(nil),        // 1: pumalo.enrollment.Presence
+	(*FormatLevel)(nil),     // 2: pumalo.enrollment.FormatLevel
+	(*EnrollRequest)(nil),   // 3: pumalo.enrollment.EnrollRequest
+	(*RingMember)(nil),      // 4: pumalo.enrollment.RingMember
+	(*EnrollResponse)(nil),  // 5: pumalo.enrollment.EnrollResponse
+	(*CheckInRequest)(nil),  // 6: pumalo.enrollment.CheckInRequest
+	(*CheckInResponse)(nil), // 7: pumalo.enrollment.CheckInResponse
 }
 var file_internal_enrollment_enrollmentpb_enrollment_proto_depIdxs = []int32{
-	3, // 0: pumalo.enrollment.EnrollResponse.ring_members:type_name -> pumalo.enrollment.RingMember
+	4, // 0: pumalo.enrollment.EnrollResponse.ring_members:type_name -> pumalo.enrollment.RingMember
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -573,7 +695,7 @@ func file_internal_enrollment_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc), len(file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

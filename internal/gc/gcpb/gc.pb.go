@@ -143,6 +143,7 @@ type BeginResponse struct {
 	BlockCount        *int64                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3,oneof" json:"block_count,omitempty"` // always present, because a multicast drops an empty reply
 	OldestUploadEpoch *uint32                `protobuf:"varint,3,opt,name=oldest_upload_epoch,json=oldestUploadEpoch,proto3,oneof" json:"oldest_upload_epoch,omitempty"`
 	UsesOtherRing     bool                   `protobuf:"varint,4,opt,name=uses_other_ring,json=usesOtherRing,proto3" json:"uses_other_ring,omitempty"` // the other fields are then absent
+	IsStorageless     bool                   `protobuf:"varint,5,opt,name=is_storageless,json=isStorageless,proto3" json:"is_storageless,omitempty"`   // the peer only reports its uploads, and marks nothing
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -201,6 +202,13 @@ func (x *BeginResponse) GetOldestUploadEpoch() uint32 {
 func (x *BeginResponse) GetUsesOtherRing() bool {
 	if x != nil {
 		return x.UsesOtherRing
+	}
+	return false
+}
+
+func (x *BeginResponse) GetIsStorageless() bool {
+	if x != nil {
+		return x.IsStorageless
 	}
 	return false
 }
@@ -1039,13 +1047,14 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
 	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12.\n" +
 	"\x13applies_epoch_holds\x18\x04 \x01(\bR\x11appliesEpochHolds\x12\x17\n" +
-	"\aring_id\x18\x05 \x01(\x06R\x06ringId\"\xf7\x01\n" +
+	"\aring_id\x18\x05 \x01(\x06R\x06ringId\"\x9e\x02\n" +
 	"\rBeginResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.pumalo.gc.SubscriptionR\fsubscription\x12$\n" +
 	"\vblock_count\x18\x02 \x01(\x03H\x00R\n" +
 	"blockCount\x88\x01\x01\x123\n" +
 	"\x13oldest_upload_epoch\x18\x03 \x01(\rH\x01R\x11oldestUploadEpoch\x88\x01\x01\x12&\n" +
-	"\x0fuses_other_ring\x18\x04 \x01(\bR\rusesOtherRingB\x0e\n" +
+	"\x0fuses_other_ring\x18\x04 \x01(\bR\rusesOtherRing\x12%\n" +
+	"\x0eis_storageless\x18\x05 \x01(\bR\risStoragelessB\x0e\n" +
 	"\f_block_countB\x16\n" +
 	"\x14_oldest_upload_epoch\"}\n" +
 	"\fSubscription\x12\x18\n" +

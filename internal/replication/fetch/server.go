@@ -60,7 +60,7 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 		s.waitForThrottle(ctx, requests)
 	}
 
-	if !s.queue.acquireSlot(ctx) {
+	if s.Fence.WaitUntilCurrent(ctx); !s.queue.acquireSlot(ctx) {
 		return nil, errkind.NewContextError(ctx, "wait to serve blocks")
 	}
 	defer s.queue.releaseSlot()

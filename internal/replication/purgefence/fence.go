@@ -8,6 +8,7 @@
 package purgefence
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -35,7 +36,8 @@ func (t Token) Encode() *uint32 { return new(uint32(t)) }
 
 // Fence is one peer's state. The zero value admits everything. It is safe for concurrent use.
 type Fence struct {
-	sweptToken atomic.Uint32
+	sweptToken  atomic.Uint32
+	readBarrier atomic.Pointer[func(context.Context)]
 
 	mu            sync.Mutex
 	requiredToken Token
@@ -51,6 +53,17 @@ func (f *Fence) SetMarkPredicate(isMarked MarkPredicate) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.isMarked = isMarked
+}
+
+// SetReadBarrier makes WaitUntilCurrent call wait.
+func (f *Fence) SetReadBarrier(wait func(context.Context)) { f.readBarrier.Store(&wait) }
+
+// WaitUntilCurrent precedes a read of the cache. On a peer without storage it waits while that applies the purges that it
+// may have missed during a pause.
+func (f *Fence) WaitUntilCurrent(ctx context.Context) {
+	if wait := f.readBarrier.Load(); wait != nil {
+		(*wait)(ctx)
+	}
 }
 
 // GetToken returns the token for data that the caller then reads from this peer's stores or caches.
