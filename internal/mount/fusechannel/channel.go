@@ -2,7 +2,7 @@
 //
 // Waking a thread on an idle core costs several times more than the rest of a FUSE round trip, and fuse.Server pays
 // that twice per request. A Channel has one reader (reader.go), which runs on the core of a lone caller (follower.go)
-// and otherwise spins briefly after each reply (spinner.go). journal/fuse-round-trip.md has the measurements.
+// and otherwise spins briefly if the next request is likely to follow at once (spinner.go). journal/fuse-round-trip.md has the measurements.
 package fusechannel
 
 import (
@@ -50,7 +50,7 @@ type Channel struct {
 	// isLargeReadBlocked is set from when a handler blocks beside those, until the last of them ends.
 	isLargeReadBlocked atomic.Bool
 	follower           follower
-	spinner            spinner
+	waitPredictor      waitPredictor
 	watchdog           watchdog
 	gate               gate
 

@@ -50,6 +50,7 @@ type reader struct {
 	slot            journal.Buffer
 	reply           [smallMessageBytes]byte
 	lastRequestTime time.Time
+	lastOpcode      uint32
 	lastThreadID    uint32
 	backlogCount    int
 	pin             corePin
@@ -96,7 +97,7 @@ func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 	goroutine.GrowStack()
 	r := idleReaders.Get().(*reader)
 	slot.Data = slot.Data[:smallMessageBytes]
-	r.Channel, r.slot, r.backlogCount = c, slot, 0
+	r.Channel, r.slot, r.backlogCount, r.lastOpcode = c, slot, 0, opcodeNone
 	if inherited != nil {
 		r.dispatchRequest(inherited)
 	}
@@ -152,7 +153,7 @@ func (r *reader) dispatchRequest(request []byte) {
 		defer counter.Add(-1)
 	}
 	*r.slot.Counter = journal.RequestStarted
-	r.lastRequestTime = time.Now()
+	r.lastRequestTime, r.lastOpcode = time.Now(), header.Opcode
 	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
 		r.watchdog.postpone(r.lastRequestTime)
 	}
@@ -225,22 +226,28 @@ func (c *Channel) recordCapabilities(initReply []byte) {
 // receiveRequest returns the length of the next request, or zero if the reader must end. What exceeds the slot is in remainder.
 func (r *reader) receiveRequest(remainder []byte) int {
 	readOnce := func() (int, error) { return r.readUnlessFrozen(remainder) }
+	var waitStartTime time.Time
 	for {
 		length, err := readOnce()
-		if errors.Is(err, unix.EAGAIN) {
-			r.backlogCount = 0
+		if errors.Is(err, unix.EAGAIN) && waitStartTime.IsZero() {
+			r.backlogCount, waitStartTime = 0, time.Now()
 			switch {
 			case r.pin.isPinned: // The caller needs this core.
-				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, time.Now())
+				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, waitStartTime)
 			case r.isLargeReadBlocked.Load(): // Its caller waits for the network, so spinning does not pay.
 			case r.availableCount.Load() == 1:
-				length, err = r.spinner.read(readOnce)
+				if r.waitPredictor.expectsShortWait(r.lastOpcode) && hasIdleCore() {
+					length, err = readRepeatedly(readOnce, maxSpinTime)
+				}
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.
 				length, err = readRepeatedly(readOnce, surplusSpinTime)
 			}
 		}
 		switch {
 		case err == nil:
+			if !waitStartTime.IsZero() {
+				r.waitPredictor.recordWait(r.lastOpcode, time.Since(waitStartTime))
+			}
 			return length
 		case errors.Is(err, unix.ENODEV), errors.Is(err, unix.ECONNABORTED):
 			return 0
@@ -260,7 +267,10 @@ func (r *reader) receiveRequest(remainder []byte) int {
 // waitForRequest may also return without one. It keeps the pin only while requests are frequent.
 func (r *reader) waitForRequest() {
 	idleTime := time.Since(r.lastRequestTime)
-	if idleTime <= briefWaitTimeout {
+	if !r.pin.isPinned && !r.waitPredictor.expectsShortWait(r.lastOpcode) {
+		r.suspendWatchdog()
+	}
+	if idleTime <= briefWaitTimeout && (r.pin.isPinned || runtime.GOMAXPROCS(0) < minLongWaitProcessorCount) {
 		if !waitWithProcessor(r.device, briefWaitTimeout) {
 			waitForDevice(r.device, int(briefWaitTimeout.Milliseconds()))
 		}

@@ -13,33 +13,39 @@ const (
 	maxSpinTime = 400 * time.Microsecond
 	// surplusSpinTime keeps an additional reader through short gaps, because starting one costs a wake-up.
 	surplusSpinTime = 30 * time.Microsecond
-	// maxSpinCredit is how many spins in a row may fail before spinning stops.
-	maxSpinCredit = 16
-	// probeInterval is the number of waits after which a spinner without credit tries again.
-	probeInterval = 32
+
+	// A wait of up to maxSpinTime adds one to the credit of its opcode, and a longer one subtracts longWaitPenalty.
+	maxSpinCredit, longWaitPenalty = 16, 2
+	// minSpinCredit keeps an occasional short wait among long ones from starting a spin.
+	minSpinCredit = 2
+
+	// opcodeNone precedes the first wait of a reader, which has usually replaced one whose handler is blocked.
+	opcodeNone = 0
 )
 
-// spinner polls the device for as long as that mostly succeeds. It stops for callers that compute between their
-// calls, and on a machine without an idle core, where it would take time from them.
-type spinner struct {
-	// credit is a heuristic, so concurrent readers may lose an update.
-	credit       atomic.Int32
-	skippedCount atomic.Uint32
+// waitPredictor predicts from the last request's opcode whether the next request arrives soon. A save is a burst of requests with
+// a long wait during its FLUSH and after its RELEASE, and a spin at each of those was a third of its CPU time (journal/peak-cpu.md).
+type waitPredictor struct {
+	// credits is a heuristic, so concurrent readers may lose an update.
+	credits [opcodeStatx + 1]atomic.Int32
 }
 
-// read returns EAGAIN if no request arrived in time, or if spinning is not worthwhile.
-func (s *spinner) read(readOnce func() (int, error)) (int, error) {
-	credit := s.credit.Load()
-	if credit == 0 && s.skippedCount.Add(1)%probeInterval != 0 || !hasIdleCore() {
-		return 0, unix.EAGAIN
-	}
-	length, err := readRepeatedly(readOnce, maxSpinTime)
-	if err == nil {
-		s.credit.Store(min(credit+1, maxSpinCredit))
+func (p *waitPredictor) getCredit(opcode uint32) *atomic.Int32 {
+	return &p.credits[min(opcode, opcodeStatx)]
+}
+
+// expectsShortWait reports whether a request has mostly followed opcode within maxSpinTime.
+func (p *waitPredictor) expectsShortWait(opcode uint32) bool {
+	return p.getCredit(opcode).Load() >= minSpinCredit
+}
+
+// recordWait records that the queue was empty for duration after a request with opcode.
+func (p *waitPredictor) recordWait(opcode uint32, duration time.Duration) {
+	if credit := p.getCredit(opcode); duration <= maxSpinTime {
+		credit.Store(min(credit.Load()+1, maxSpinCredit))
 	} else {
-		s.credit.Store(max(credit-1, 0))
+		credit.Store(max(credit.Load()-longWaitPenalty, 0))
 	}
-	return length, err
 }
 
 // readRepeatedly reads a non-blocking device until it has data or timeout has passed.

@@ -36,8 +36,27 @@ func (w *watchdog) open() (err error) {
 func (w *watchdog) postpone(now time.Time) {
 	if elapsed := int64(now.Sub(processStartTime)); elapsed-w.armTime.Load() >= int64(watchdogInterval) {
 		w.armTime.Store(elapsed)
-		timeout := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(2 * watchdogInterval))}
-		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.descriptor), 0, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		w.setTimer(2 * watchdogInterval)
+	}
+}
+
+// setTimer stops the timer if timeout is zero.
+func (w *watchdog) setTimer(timeout time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timeout))}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+}
+
+// suspendWatchdog stops the timer until the next request, which saves a thread's wake-up. The caller must be an available reader.
+func (c *Channel) suspendWatchdog() {
+	w := &c.watchdog
+	if w.armTime.Load() < 0 || c.follower.idleThreadID.Load() != 0 {
+		return
+	}
+	// In this order, a concurrent postpone can leave the timer running, but never a stopped one that counts as set.
+	w.setTimer(0)
+	w.armTime.Store(int64(-watchdogInterval))
+	if c.follower.idleThreadID.Load() != 0 {
+		w.postpone(time.Now())
 	}
 }
 
