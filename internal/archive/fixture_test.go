@@ -56,7 +56,8 @@ type fixture struct {
 
 	// garbageLimits makes a block garbage in the copies and fragments with an older stamp, as a mark does.
 	garbageLimits sync.Map // id.Hash to id.Epoch
-	// dialedLinks has both addresses of each direct call that carried fragments to or from a peer that was no overlay neighbor.
+	// dialedLinks has both addresses of each direct call that carried fragments to or from a peer that was no overlay neighbor,
+	// unless it used an open connection for blocks.
 	dialedLinks sync.Map
 	// intercept, if set, runs in place of each call of an archive.
 	intercept atomic.Pointer[interceptor]
@@ -71,7 +72,8 @@ type observedTransport struct {
 }
 
 func (o observedTransport) Call(ctx context.Context, address string, method *rpc.Method, request, response rpc.Message) error {
-	if (method.Name == "archive.Add" || method.Name == "archive.Fetch") && address != o.Address() &&
+	isConnected := method.Bulk && method.Name == "archive.Add" && !o.GetLastReceiveTime(address).IsZero()
+	if (method.Name == "archive.Add" || method.Name == "archive.Fetch") && address != o.Address() && !isConnected &&
 		!slices.ContainsFunc(o.overlay.GetNeighbors(), func(neighbor overlay.Contact) bool { return neighbor.Address == address }) {
 		o.fixture.dialedLinks.Store([2]string{o.Address(), address}, true)
 	}

@@ -39,7 +39,7 @@ func newHolderClient(p *peer) *holderClient {
 }
 
 func (c *holderClient) callHolder(ctx context.Context, holder overlay.ID, address string, method *rpc.Method, request, response rpc.Message) error {
-	if c.isDirect(holder) {
+	if method.Bulk || c.isDirect(holder) {
 		return c.Transport.Call(ctx, address, method, request, response)
 	}
 	isRelayed, err := c.Overlay.RelayCall(ctx, holder, method, request, response)

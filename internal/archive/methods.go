@@ -16,8 +16,7 @@ const (
 	maxListedHashes = 256
 )
 
-// Add is not a bulk method: its requests must not queue ahead of the blocks that readers and writers wait for, and an
-// encoder's hundreds of connections should close soon after it becomes idle.
+// Add is not a bulk method, because the hundreds of connections that an encoder dials should close soon after it becomes idle.
 var (
 	surveyMethod = &rpc.Method{ID: 900, Name: "archive.Survey", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
 	listMethod   = &rpc.Method{ID: 901, Name: "archive.List", Callers: rpc.RolePeer, Bulk: true}
@@ -26,6 +25,8 @@ var (
 	fetchMethod  = &rpc.Method{ID: 904, Name: "archive.Fetch", Callers: rpc.RolePeer, Bulk: true}
 	// probeMethod is a survey without buckets that needs no worker. Most calls of a peer with new blocks are probes.
 	probeMethod = &rpc.Method{ID: 905, Name: "archive.Probe", Callers: rpc.RolePeer, Inline: true}
+	// bulkAddMethod is addMethod on a connection for blocks that is open anyway, which saves the relays.
+	bulkAddMethod = &rpc.Method{ID: addMethod.ID, Name: addMethod.Name, Callers: rpc.RolePeer, MaxRequestSize: addMethod.MaxRequestSize, Bulk: true}
 	// restoreMethod is fetchMethod on the connection for small messages, which the overlay keeps open.
 	restoreMethod = &rpc.Method{ID: fetchMethod.ID, Name: fetchMethod.Name, Callers: rpc.RolePeer}
 )

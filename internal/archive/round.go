@@ -109,9 +109,9 @@ func (r *round) getConcurrency() int {
 	return maxConcurrentCalls
 }
 
-// waitForBytes waits for limiter and, unless the round is urgent, for the peer's throttle. It reports false if ctx ended.
-func (r *round) waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) bool {
-	return (r.isUrgent || r.Replicas.GetThrottle().WaitForBytes(ctx, byteCount)) && goroutine.WaitForTokens(ctx, limiter, byteCount)
+// waitToRestore waits for the peer's throttle and the urgent limiter. It reports false if ctx ended.
+func (r *round) waitToRestore(ctx context.Context, byteCount int) bool {
+	return r.Replicas.GetThrottle().WaitForBytes(ctx, byteCount) && goroutine.WaitForTokens(ctx, r.urgentLimiter, byteCount)
 }
 
 func runConcurrently[Item any](items []Item, limit int, run func(Item)) {
@@ -265,7 +265,7 @@ func (r *round) restoreBlocks(ctx context.Context) {
 		for index, entry := range entries {
 			hashes[index], size = entry.Hash, size+int(entry.Size)
 		}
-		if time.Now().After(r.deadline) || r.Store.GetUsage().FreeBytes < int64(size) || !r.waitForBytes(ctx, r.urgentLimiter, 2*size) {
+		if time.Now().After(r.deadline) || r.Store.GetUsage().FreeBytes < int64(size) || !r.waitToRestore(ctx, 2*size) {
 			return
 		}
 		var blocks []blockstore.Block

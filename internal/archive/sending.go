@@ -8,7 +8,9 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -94,6 +96,19 @@ func (r *round) encodeBlock(work *blockWork, target *batch) {
 	target.cost += max(sendingCost, len(data)/ReadCostDivisor)
 }
 
+// waitToSend waits for the round's limiter and, unless it is urgent, for the peer's loads and throttle. It reports false if ctx ended.
+func (r *round) waitToSend(ctx context.Context, byteCount int) bool {
+	return (r.isUrgent || r.Replicas.GetThrottle().WaitForDeferrableBytes(ctx, byteCount)) && goroutine.WaitForTokens(ctx, r.limiter, byteCount)
+}
+
+// selectAddMethod keeps an urgent round off the connections for blocks, where it could wait behind this peer's uploads.
+func (r *round) selectAddMethod(holder *remoteHolder) *rpc.Method {
+	if !r.isUrgent && r.Replicas.IsConnected(holder.id, holder.address) {
+		return bulkAddMethod
+	}
+	return addMethod
+}
+
 // sendBatch paces each request, because a whole batch would keep a gigabit link from the foreground for 30 ms.
 func (r *round) sendBatch(ctx context.Context, sent *batch) {
 	responses := make(map[*remoteHolder]*archivepb.AddResponse, len(sent.holders))
@@ -105,7 +120,7 @@ func (r *round) sendBatch(ctx context.Context, sent *batch) {
 		for _, d := range sent.deliveries[holder] {
 			request.Additions = append(request.Additions, &d.addition)
 		}
-		if r.waitForBytes(ctx, r.limiter, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
+		if r.waitToSend(ctx, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, r.selectAddMethod(holder), request, responses[holder]) {
 			r.metrics.sentBytes.Add(float64(request.SizeVT()))
 		}
 	})

@@ -50,6 +50,8 @@ type Replicas interface {
 	IsAlwaysOn() bool
 	GetFence() *purgefence.Fence
 	GetThrottle() *throttle.Throttle
+	// IsConnected reports whether the connection for blocks to a peer is probably open.
+	IsConnected(nodeID overlay.ID, address string) bool
 }
 
 // Config configures a Service. Zero sizes and durations select the defaults.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
@@ -189,6 +190,11 @@ func (s *Service) GetFence() *purgefence.Fence { return &s.fence }
 
 // GetThrottle returns the throttle that all background transfers of this peer share.
 func (s *Service) GetThrottle() *throttle.Throttle { return s.throttle }
+
+// IsConnected reports whether a call of a Bulk method to the peer with nodeID at address probably needs no dial.
+func (s *Service) IsConnected(nodeID overlay.ID, address string) bool {
+	return s.peers.IsNodeConnected(nodeID, address)
+}
 
 // SetGarbagePredicate installs the garbage collector's predicate. Repair does not copy a block for which it returns true,
 // and a hand-over deletes it. It must not block.

@@ -71,7 +71,7 @@ func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgef
 	}
 	if !f.isScan {
 		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))
-		c.Throttle.RecordForeground(result.GetEncodedSize())
+		c.Throttle.RecordReceived(result.GetEncodedSize())
 		result = c.putThroughFence(c.Cache.Put, f.Hash, result, token)
 	}
 	c.finishLoad(f.load, result, token, nil)

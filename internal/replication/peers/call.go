@@ -3,8 +3,10 @@ package peers
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -116,4 +118,13 @@ func (t *Table) startProbe(target *Peer) {
 			t.markDown(target)
 		}
 	}()
+}
+
+// IsNodeConnected is IsConnected for the other peer with nodeID at address. It searches the retained peers.
+func (t *Table) IsNodeConnected(nodeID overlay.ID, address string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.retained, func(known *Peer) bool {
+		return known.ID == nodeID && known.Address == address && known != t.Self && t.IsConnected(known)
+	})
 }
