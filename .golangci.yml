@@ -17,7 +17,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -25,6 +25,7 @@ linters:
             - github.com/pumalo/pumalo/internal/receipt
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
@@ -60,6 +61,7 @@ linters:
             - github.com/pumalo/pumalo/internal/receipt
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/blockcache
+            - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/blockstore
             - github.com/pumalo/pumalo/internal/errkind
@@ -180,6 +182,7 @@ linters:
             - github.com/pumalo/pumalo/internal/archive
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/blockstore
             - github.com/pumalo/pumalo/internal/errkind
@@ -244,6 +247,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/keeper/journal
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/atomicfile
@@ -262,6 +266,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/keeper
             - github.com/pumalo/pumalo/internal/activity
             - github.com/pumalo/pumalo/internal/errkind

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -82,24 +83,45 @@ func (c *Cache) Close() error {
 	return nil
 }
 
-// GetFromMemory returns what the memory tier has of a block. It takes no lock and allocates nothing.
-func (c *Cache) GetFromMemory(hash id.Hash) (blockslice.Slice, bool) { return c.memory.get(hash) }
+// GetFromMemory returns what the memory tier has of a block, for the duration of scope. It takes no lock of the cache.
+func (c *Cache) GetFromMemory(hash id.Hash, scope *blockbuffer.Scope) (blockslice.Slice, bool) {
+	if content, isFound := c.memory.get(hash); isFound && scope.Retain(content.Buffer) {
+		return content, true
+	}
+	return blockslice.Slice{}, false
+}
 
-// Get returns the whole block, or else a slice that answers request, from either tier.
-func (c *Cache) Get(request blockslice.Request) (blockslice.Slice, bool) {
+// DescribeInMemory is GetFromMemory for a caller that uses no bytes of the block. The result has no Data.
+func (c *Cache) DescribeInMemory(hash id.Hash) (blockslice.Slice, bool) {
+	content, isFound := c.memory.get(hash)
+	content.Data, content.Buffer = nil, nil
+	return content, isFound
+}
+
+// Get returns the whole block, or else a slice that answers request, from either tier, for the duration of scope.
+func (c *Cache) Get(request blockslice.Request, scope *blockbuffer.Scope) (blockslice.Slice, bool) {
+	return c.get(request, scope, originReread)
+}
+
+// GetForPeer is Get for another peer. A large block from the disk stays in memory only briefly.
+func (c *Cache) GetForPeer(request blockslice.Request, scope *blockbuffer.Scope) (blockslice.Slice, bool) {
+	return c.get(request, scope, originServing)
+}
+
+func (c *Cache) get(request blockslice.Request, scope *blockbuffer.Scope, origin entryOrigin) (blockslice.Slice, bool) {
 	hash, clearCount := request.Hash, c.getClearCount()
-	content, isInMemory := c.memory.get(hash)
+	content, isInMemory := c.GetFromMemory(hash, scope)
 	if isInMemory && content.Answers(request) {
 		return content, true
 	}
-	data, isOnDisk := c.disk.get(hash, func(data []byte) bool { return id.HashBlock(data) == hash })
+	data, buffer, isOnDisk := c.disk.get(hash, scope, func(data []byte) bool { return id.HashBlock(data) == hash })
 	if isOnDisk {
-		content = blockslice.NewWhole(data)
+		content = blockslice.NewWhole(data).InBuffer(buffer)
 	} else if !isInMemory && request.IsSliceable() {
 		content, isOnDisk = c.disk.getSlices(hash)
 	}
 	if isOnDisk {
-		if content = c.promoteToMemory(hash, content, clearCount); content.Answers(request) {
+		if content = c.promoteToMemory(hash, content, origin, clearCount); content.Answers(request) {
 			c.diskHits.Inc()
 			return content, true
 		}
@@ -117,27 +139,75 @@ func (c *Cache) Contains(request blockslice.Request) bool {
 }
 
 // Put adds a block or a slice that the caller has verified, and returns it merged with the cached slice of its block.
-// It never waits for the disk: while the disk tier's queue is full, content goes only to the memory tier.
+// The result is valid as long as content is. Put never waits for the disk: while the disk tier's queue is full, content goes
+// only to the memory tier.
 func (c *Cache) Put(hash id.Hash, content blockslice.Slice) blockslice.Slice {
-	// Neither a slice nor a small block may keep alive the network frame that it is a part of.
+	var scope blockbuffer.Scope
+	defer scope.Close()
+	var kept blockslice.Slice
 	var encoded []byte
-	if !content.IsWhole() {
-		content, encoded = encodeSlice(content)
-	} else if len(content.Data) <= smallBlockLimit {
-		content = content.Clone()
+	switch {
+	case !content.IsWhole():
+		kept, encoded = encodeSlice(content)
+	case len(content.Data) <= smallBlockLimit: // It must not keep alive the network frame that it is a part of.
+		kept = content.Clone()
+	default:
+		kept = compactBlock(content, &scope)
 	}
-	merged := c.memory.put(hash, content)
+	merged := c.memory.put(hash, kept, originFirstRead, &scope)
 	if merged.IsWhole() {
-		c.disk.put(hash, merged.Data)
+		c.disk.put(hash, merged.Data, merged.Buffer)
 	} else {
 		c.disk.putSlice(hash, encoded)
 	}
-	return merged
+	return selectResult(content, merged)
 }
 
 // PutInMemory is Put for the memory tier alone, for a block that is on the local disk already.
 func (c *Cache) PutInMemory(hash id.Hash, content blockslice.Slice) blockslice.Slice {
-	return c.memory.put(hash, content)
+	return c.putInMemory(hash, content, originFirstRead)
+}
+
+func (c *Cache) putInMemory(hash id.Hash, content blockslice.Slice, origin entryOrigin) blockslice.Slice {
+	var scope blockbuffer.Scope
+	defer scope.Close()
+	return selectResult(content, c.memory.put(hash, compactBlock(content, &scope), origin, &scope))
+}
+
+// selectResult returns merged unless that is in a Buffer, to which the caller of Put may have no reference.
+func selectResult(content, merged blockslice.Slice) blockslice.Slice {
+	if merged.Buffer != nil {
+		return content
+	}
+	return merged
+}
+
+// compactBlock returns content, or a copy for the duration of scope unless content is a large block that fills its Buffer.
+func compactBlock(content blockslice.Slice, scope *blockbuffer.Scope) blockslice.Slice {
+	switch size := len(content.Data); {
+	case content.Buffer == nil:
+		return content
+	case !content.IsWhole() || size <= smallBlockLimit || !blockbuffer.IsEfficient(size):
+		return content.Clone()
+	case content.Buffer.IsFilledBy(size):
+		return content
+	default:
+		data, buffer := scope.Allocate(size)
+		copy(data, content.Data)
+		return blockslice.NewWhole(data).InBuffer(buffer)
+	}
+}
+
+// MarkDelivered records that the kernel's page cache now has the leaves of request. Once it has all of a large block that is
+// also on the local disk, the block stays in memory only briefly. isStored tells whether the block store has it.
+func (c *Cache) MarkDelivered(request blockslice.Request, isStored func(id.Hash) bool) {
+	if request.BlockSize <= smallBlockLimit {
+		return
+	}
+	if entry := c.memory.peek(request.Hash); entry != nil && entry.addDeliveredLeaves(request.Leaves) &&
+		(c.disk.contains(request.Hash) || isStored(request.Hash)) {
+		c.memory.moveToDelivered(entry)
+	}
 }
 
 // Flush waits until the disk tier has processed its queue.

@@ -48,7 +48,11 @@ func putBlocks(cache *Cache, firstSerial, count, size int) (hashes []id.Hash) {
 }
 
 func (c *Cache) getWhole(hash id.Hash) (blockslice.Slice, bool) {
-	return c.Get(blockslice.NewWholeRequest(hash))
+	return c.Get(blockslice.NewWholeRequest(hash), nil)
+}
+
+func (c *Cache) getFromMemory(hash id.Hash) (blockslice.Slice, bool) {
+	return c.GetFromMemory(hash, nil)
 }
 
 func countHits(get func(id.Hash) (blockslice.Slice, bool), hashes []id.Hash) (hitCount int) {
@@ -133,12 +137,12 @@ func TestStreamingKeepsSmallBlocksHotBlocksAndReadAhead(t *testing.T) {
 	const window = 16
 	stream := putBlocks(cache, 1000, window, 64<<10)
 	for position := range 500 {
-		require.Equal(t, 1, countHits(cache.GetFromMemory, stream[position:position+1]), "position %d", position)
-		require.Equal(t, len(hot), countHits(cache.GetFromMemory, hot))
+		require.Equal(t, 1, countHits(cache.getFromMemory, stream[position:position+1]), "position %d", position)
+		require.Equal(t, len(hot), countHits(cache.getFromMemory, hot))
 		stream = append(stream, putBlocks(cache, 2000+position, 1, 64<<10)...)
 	}
-	require.Equal(t, len(small), countHits(cache.GetFromMemory, small))
-	require.Zero(t, testing.AllocsPerRun(100, func() { cache.GetFromMemory(small[0]) }))
+	require.Equal(t, len(small), countHits(cache.getFromMemory, small))
+	require.Zero(t, testing.AllocsPerRun(100, func() { cache.GetFromMemory(small[0], nil) }))
 }
 
 func TestSlowOrFailingDiskNeverBlocksPut(t *testing.T) {
@@ -228,7 +232,7 @@ func BenchmarkGetFromMemory(b *testing.B) {
 	b.RunParallel(func(iterations *testing.PB) {
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, uint64(len(hashes)-1))
 		for iterations.Next() {
-			if _, isCached := cache.GetFromMemory(hashes[popularity.Uint64()]); !isCached {
+			if _, isCached := cache.GetFromMemory(hashes[popularity.Uint64()], nil); !isCached {
 				b.Error("cache miss")
 			}
 		}
@@ -243,7 +247,7 @@ func TestTinyBlocksAreLimitedInNumber(t *testing.T) {
 		newest = putBlocks(cache, serial, batchLength, blockSize)
 		require.NoError(t, cache.Flush(t.Context()))
 	}
-	require.Equal(t, memoryBytes/minEntrySize, countHits(cache.GetFromMemory, newest))
+	require.Equal(t, memoryBytes/minEntrySize, countHits(cache.getFromMemory, newest))
 	require.Equal(t, batchLength, countHits(cache.getWhole, newest))
 	require.LessOrEqual(t, cache.disk.countBlocks(), int64(minBlockLimit+batchLength))
 }

@@ -40,13 +40,13 @@ func (c *Cache) getClearCount() int {
 }
 
 // promoteToMemory is PutInMemory, unless the cache was cleared since getClearCount returned clearCount.
-func (c *Cache) promoteToMemory(hash id.Hash, content blockslice.Slice, clearCount int) blockslice.Slice {
+func (c *Cache) promoteToMemory(hash id.Hash, content blockslice.Slice, origin entryOrigin, clearCount int) blockslice.Slice {
 	c.clearMutex.RLock()
 	defer c.clearMutex.RUnlock()
 	if c.clearCount != clearCount {
 		return content
 	}
-	return c.memory.put(hash, content)
+	return c.putInMemory(hash, content, origin)
 }
 
 // forgetAll runs on the writer, between two batches.
@@ -78,5 +78,5 @@ func (m *memoryTier) clear() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.entries.Clear()
-	m.small, m.large = clockQueue{}, clockQueue{}
+	m.small, m.large, m.delivered = clockQueue{}, clockQueue{}, clockQueue{}
 }

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -57,8 +59,9 @@ type diskTier struct {
 }
 
 type queuedBlock struct {
-	key  key
-	data []byte
+	key    key
+	data   []byte
+	buffer *blockbuffer.Buffer // of data; the queue has a reference
 	// warmErr, if not nil, marks a block of Cache.Warm, and receives the failure to write it.
 	warmErr *error
 }
@@ -181,20 +184,21 @@ func (d *diskTier) contains(hash id.Hash) bool {
 	return isOnDisk || isQueued
 }
 
-// get returns the data that is stored under hash, if verify accepts it.
-func (d *diskTier) get(hash id.Hash, verify func(data []byte) bool) ([]byte, bool) {
+// get returns the data that is stored under hash, if verify accepts it. It is valid for the duration of scope.
+func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, verify func(data []byte) bool) ([]byte, *blockbuffer.Buffer, bool) {
 	d.mu.RLock()
 	data, isQueued := d.mu.queuedData[getKey(hash)]
+	data = bytes.Clone(data) // The writer may release it.
 	location, isOnDisk := d.mu.locations[getKey(hash)]
 	countsHit := isOnDisk && d.countsHitsLocked(location.segment)
 	d.mu.RUnlock()
 	if isQueued || !isOnDisk {
-		return data, isQueued && verify(data)
+		return data, nil, isQueued && verify(data)
 	}
-	data, err := d.readBlock(location)
+	data, buffer, err := d.readBlock(location, scope)
 	isIntact := err == nil && verify(data)
 	if isIntact && !countsHit {
-		return data, true
+		return data, buffer, true
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -206,35 +210,37 @@ func (d *diskTier) get(hash id.Hash, verify func(data []byte) bool) ([]byte, boo
 		delete(d.mu.locations, getKey(hash))
 	}
 	if !isIntact {
-		return nil, false
+		return nil, nil, false
 	}
-	return data, true
+	return data, buffer, true
 }
 
 // readBlock opens the data file for each read, so eviction needs no coordination with readers.
-func (d *diskTier) readBlock(location location) ([]byte, error) {
+func (d *diskTier) readBlock(location location, scope *blockbuffer.Scope) ([]byte, *blockbuffer.Buffer, error) {
 	file, err := d.config.FS.Open(d.getPath(location.segment, dataSuffix))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
-	data := make([]byte, location.size)
+	data, buffer := scope.Allocate(int(location.size))
 	if length, err := file.ReadAt(data, int64(location.offset)); length < len(data) {
-		return nil, err
+		return nil, nil, err
 	}
-	return data, nil
+	return data, buffer, nil
 }
 
-func (d *diskTier) put(hash id.Hash, data []byte) {
+// put queues data. The caller has a reference to its buffer.
+func (d *diskTier) put(hash id.Hash, data []byte, buffer *blockbuffer.Buffer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	block := queuedBlock{key: getKey(hash), data: data}
+	block := queuedBlock{key: getKey(hash), data: data, buffer: buffer}
 	_, isOnDisk := d.mu.locations[block.key]
 	switch _, isQueued := d.mu.queuedData[block.key]; {
 	case isOnDisk, isQueued, d.mu.isClosed:
 	case d.queuedBytes.Load()+block.getQueuedSize() > d.config.getQueueCapacity():
 		d.skippedBytes.Add(float64(len(data)))
 	default:
+		buffer.Retain()
 		d.enqueueLocked(block)
 	}
 }

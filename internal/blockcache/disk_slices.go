@@ -19,14 +19,14 @@ func getSliceName(hash id.Hash, index int) id.Hash {
 func encodeSlice(part blockslice.Slice) (copied blockslice.Slice, encoded []byte) {
 	encoded = part.Encode()
 	body := encoded[len(encoded)-part.GetEncodedSize():]
-	part.Data, part.Proof = body[:len(part.Data):len(part.Data)], body[len(part.Data):]
+	part.Data, part.Proof, part.Buffer = body[:len(part.Data):len(part.Data)], body[len(part.Data):], nil
 	return part, encoded
 }
 
 func (d *diskTier) putSlice(hash id.Hash, encoded []byte) {
 	for index := range maxSlicesPerBlock {
 		if name := getSliceName(hash, index); !d.contains(name) {
-			d.put(name, encoded)
+			d.put(name, encoded, nil)
 			return
 		}
 	}
@@ -36,7 +36,7 @@ func (d *diskTier) putSlice(hash id.Hash, encoded []byte) {
 func (d *diskTier) getSlices(hash id.Hash) (merged blockslice.Slice, isFound bool) {
 	for index := range maxSlicesPerBlock {
 		var part blockslice.Slice
-		_, isStored := d.get(getSliceName(hash, index), func(encoded []byte) (isValid bool) {
+		_, _, isStored := d.get(getSliceName(hash, index), nil, func(encoded []byte) (isValid bool) {
 			part, isValid = blockslice.Decode(hash, encoded)
 			return isValid
 		})

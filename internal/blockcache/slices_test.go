@@ -35,11 +35,11 @@ func TestSlicesSurviveRestartAndGrowToABlock(t *testing.T) {
 	cache = openCache(t, disk, 1<<20, 16<<20)
 	request, expected := cutSlice(0x1f3)
 	require.True(t, cache.Contains(request))
-	actual, isCached := cache.Get(request)
+	actual, isCached := cache.Get(request, nil)
 	require.True(t, isCached)
 	require.Equal(t, expected, actual)
 	for _, absent := range []blockslice.Request{{Hash: request.Hash}, {Hash: request.Hash, BlockSize: request.BlockSize, Leaves: 0x7}} {
-		_, isCached = cache.Get(absent)
+		_, isCached = cache.Get(absent, nil)
 		require.False(t, isCached || cache.Contains(absent))
 	}
 
@@ -60,7 +60,7 @@ func TestDamagedSliceOnDiskIsAMiss(t *testing.T) {
 	_, err = file.WriteAt([]byte("damage"), 5000)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	_, isCached := openCache(t, disk, 1<<20, 16<<20).Get(request)
+	_, isCached := openCache(t, disk, 1<<20, 16<<20).Get(request, nil)
 	require.False(t, isCached)
 }
 

@@ -18,7 +18,7 @@ func (c *Cache) Warm(ctx context.Context, add func(put func(id.Hash, blockslice.
 	}
 	var warmErr error
 	add(func(hash id.Hash, content blockslice.Slice) blockslice.Slice {
-		d.putWarm(queuedBlock{getKey(hash), content.Data, &warmErr})
+		d.putWarm(queuedBlock{key: getKey(hash), data: content.Data, warmErr: &warmErr})
 		return content
 	})
 	if err := c.Flush(ctx); err != nil {

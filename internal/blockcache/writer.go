@@ -164,6 +164,7 @@ func (d *diskTier) releaseBlocks(blocks []queuedBlock) {
 	defer d.mu.Unlock()
 	for _, block := range blocks {
 		delete(d.mu.queuedData, block.key)
+		block.buffer.Release()
 		d.queuedBytes.Add(-block.getQueuedSize())
 	}
 	clear(blocks)

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -18,11 +19,19 @@ type Slice struct {
 	Leaves    LeafSet
 	Data      []byte // the leaves, concatenated
 	Proof     []byte // empty for a whole block
+	// Buffer has the memory of Data and Proof, if that is pooled. They are then valid only while the user has a reference.
+	Buffer *blockbuffer.Buffer
 }
 
 // NewWhole returns the slice that is all of block.
 func NewWhole(block []byte) Slice {
 	return Slice{BlockSize: len(block), Leaves: GetLeaves(0, len(block)), Data: block}
+}
+
+// InBuffer returns s, whose memory is that of buffer.
+func (s Slice) InBuffer(buffer *blockbuffer.Buffer) Slice {
+	s.Buffer = buffer
+	return s
 }
 
 // IsWhole reports whether Data is the whole block.
@@ -47,7 +56,7 @@ func (s Slice) GetEncodedSize() int { return len(s.Data) + len(s.Proof) }
 // Clone returns a copy of s that shares no memory with it.
 func (s Slice) Clone() Slice {
 	joined := append(append(make([]byte, 0, s.GetEncodedSize()), s.Data...), s.Proof...)
-	s.Data, s.Proof = joined[:len(s.Data)], joined[len(s.Data):]
+	s.Data, s.Proof, s.Buffer = joined[:len(s.Data)], joined[len(s.Data):], nil
 	return s
 }
 

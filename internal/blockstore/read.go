@@ -1,10 +1,12 @@
 package blockstore
 
 import (
+	"bytes"
 	"errors"
 	"io"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -16,16 +18,25 @@ const readAttempts = 3
 // it has quarantined the block, which is then absent; or with errkind.Unavailable after an I/O error. Such a copy may be
 // intact, so it stays, but is unreadable (see unreadable.go).
 func (s *Store) Get(hash id.Hash) ([]byte, error) {
+	data, _, err := s.Borrow(hash, nil)
+	return data, err
+}
+
+// Borrow is Get for the duration of scope. It also returns the Buffer of the block.
+func (s *Store) Borrow(hash id.Hash, scope *blockbuffer.Scope) ([]byte, *blockbuffer.Buffer, error) {
 	entry, segment, err := s.acquireSegment(hash)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer segment.release()
-	data, err := s.readBlock(segment.file, segment, entry)
+	stored, buffer := scope.Allocate(int(recordHeaderSize + entry.Size))
+	data, err := s.readRecordInto(stored, segment.file, segment, entry)
 	if errors.Is(err, errkind.Corrupt) { // only the disk's bytes justify a deletion
+		buffer = nil
 		data, err = s.readBlock(atomicfile.NewDirectReader(segment.file), segment, entry)
 	}
-	return s.finishRead(entry, data, err)
+	data, err = s.finishRead(entry, data, err)
+	return data, buffer, err
 }
 
 // Verify reads a block from the disk, bypassing the page cache, and fails as Get does. If only the page cache has the
@@ -68,7 +79,11 @@ func (s *Store) RepairCopy(hash id.Hash, data []byte) error {
 
 // readBlock reads entry through reader. With errkind.Corrupt it also returns the damaged bytes.
 func (s *Store) readBlock(reader io.ReaderAt, segment *segment, entry indexEntry) (data []byte, err error) {
-	stored := make([]byte, recordHeaderSize+entry.Size)
+	return s.readRecordInto(make([]byte, recordHeaderSize+entry.Size), reader, segment, entry)
+}
+
+// readRecordInto is readBlock with stored, of the record's size, as its memory.
+func (s *Store) readRecordInto(stored []byte, reader io.ReaderAt, segment *segment, entry indexEntry) (data []byte, err error) {
 	data = stored[recordHeaderSize:]
 	var kind errkind.Kind
 	for range readAttempts {
@@ -83,7 +98,7 @@ func (s *Store) readBlock(reader io.ReaderAt, segment *segment, entry indexEntry
 		default:
 			if _, isValid := decodeHeader(stored, segment.salt, entry.offset); !isValid {
 				// A scan of the segment would skip the block. The next read tries again.
-				_ = s.rewriteBlock(segment, entry, data, errors.New("the record header is damaged"))
+				_ = s.rewriteBlock(segment, entry, bytes.Clone(data), errors.New("the record header is damaged"))
 			}
 			return data, nil
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 )
 
 // Read implements fuse.RawFileSystem.
@@ -23,19 +24,21 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		fs.Accesses.RecordRead(r.Inode.Identity, offset, int64(length))
 		r.RecordRead(state.Node, offset, int64(length))
 		var slices [][]byte
+		reply := new(treefs.ReadResult)
+		reply.Scope.FillsPageCache = input.ReadFlags&fuse.READ_LOCKOWNER == 0 // The kernel sets that unless it fills a page.
 		if r.Inode.Kind == nodes.CurrentFile {
 			handle := fs.files.Get(input.Fh)
 			handle.RecordReader(r.Caller.Pid)
 			read := handle.Read
-			if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // The kernel sets that unless it fills a page.
+			if !reply.Scope.FillsPageCache {
 				read = handle.ReadDirect
 			}
-			slices, err = read(r, buffer, offset, length)
+			slices, err = read(r, buffer, offset, length, &reply.Scope)
 		} else {
-			slices, err = r.ReadPastFile(state.Node, offset, length)
+			slices, err = r.ReadPastFile(state.Node, offset, length, &reply.Scope)
 		}
 		if err == nil {
-			result = r.NewReadResult(slices)
+			result = r.FinishRead(reply, slices)
 		}
 		return err
 	})

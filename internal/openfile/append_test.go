@@ -73,7 +73,7 @@ func TestAppenderReadsTheSavedOrder(t *testing.T) {
 				expected += "b"
 			}
 			expected += "a"
-			parts, err := local.Read(ctx, make([]byte, 99), 0, 99)
+			parts, err := local.Read(ctx, make([]byte, 99), 0, 99, nil)
 			require.NoError(t, err)
 			require.Equal(t, expected, string(slices.Concat(parts...)))
 		}

@@ -422,7 +422,7 @@ func (p *fakeProcess) addDescriptor(added *description) {
 func (d *description) sendRead(index, count int) (pages []writeID, err error) {
 	k := d.kernel
 	err = k.send(func() error {
-		parts, err := d.handle.Read(k.ctx, make([]byte, k.getBytes(count)), k.getBytes(index), count*k.pageSize)
+		parts, err := d.handle.Read(k.ctx, make([]byte, k.getBytes(count)), k.getBytes(index), count*k.pageSize, nil)
 		pages = decodePages(slices.Concat(parts...), k.pageSize)
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
@@ -191,18 +192,18 @@ func (h *Handle) CheckVersion() error {
 }
 
 // Read returns up to length bytes at offset, as slices that must not be modified. It may use buffer, which has room for
-// length bytes.
-func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
-	return h.read(ctx, buffer, offset, length, false)
+// length bytes. The slices are valid for the duration of scope.
+func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length int, scope *blockbuffer.Scope) ([][]byte, error) {
+	return h.read(ctx, buffer, offset, length, scope, false)
 }
 
 // ReadDirect is Read for a call that bypasses the page cache. Only that may end before the File's size: the kernel would cache
 // zeros for the rest of a page.
-func (h *Handle) ReadDirect(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
-	return h.read(ctx, buffer, offset, length, true)
+func (h *Handle) ReadDirect(ctx context.Context, buffer []byte, offset int64, length int, scope *blockbuffer.Scope) ([][]byte, error) {
+	return h.read(ctx, buffer, offset, length, scope, true)
 }
 
-func (h *Handle) read(ctx context.Context, buffer []byte, offset int64, length int, isDirect bool) ([][]byte, error) {
+func (h *Handle) read(ctx context.Context, buffer []byte, offset int64, length int, scope *blockbuffer.Scope, isDirect bool) ([][]byte, error) {
 	if err := h.CheckVersion(); err != nil {
 		return nil, err
 	}
@@ -213,7 +214,7 @@ func (h *Handle) read(ctx context.Context, buffer []byte, offset int64, length i
 		limited = h.limitToSavedSize(ctx, offset, length)
 	}
 	if limited > 0 {
-		parts, err = h.file.read(ctx, buffer, offset, limited)
+		parts, err = h.file.read(ctx, buffer, offset, limited, scope)
 	}
 	if err == nil {
 		byteCount := 0 // The file may be extended before this is recorded.
@@ -229,7 +230,7 @@ func (h *Handle) read(ctx context.Context, buffer []byte, offset int64, length i
 	return parts, err
 }
 
-func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
+func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int, scope *blockbuffer.Scope) ([][]byte, error) {
 	var appended []byte
 	state, view := f.getView()
 	// A read that bypasses the page cache commits the appends in its last page too, so that a refusal precedes the next open.
@@ -243,7 +244,7 @@ func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int
 		}
 		appended = f.readAppends(offset, length)
 	}
-	parts, err := f.table.tree.Versions.ReadSlices(ctx, state.Node.Root.Content, offset, length)
+	parts, err := f.table.tree.Versions.BorrowSlices(ctx, state.Node.Root.Content, offset, length, scope)
 	if len(appended) > 0 {
 		parts = append(slices.Clip(parts), appended)
 	}

@@ -143,7 +143,7 @@ func openFile(t *testing.T, table *Table, caller Caller, name string, intent Int
 
 func readHandle(t *testing.T, handle *Handle) string {
 	size := handle.GetState().Size
-	parts, err := handle.Read(t.Context(), make([]byte, size), 0, int(size))
+	parts, err := handle.Read(t.Context(), make([]byte, size), 0, int(size), nil)
 	assert.NoError(t, err)
 	return string(slices.Concat(parts...))
 }

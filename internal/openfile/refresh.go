@@ -120,7 +120,7 @@ func (f *File) replacePages(ctx context.Context, offset int64) error {
 	if state.Size == 0 {
 		return nil
 	}
-	lastByte, err := f.read(ctx, make([]byte, 1), state.Size-1, 1)
+	lastByte, err := f.read(ctx, make([]byte, 1), state.Size-1, 1, nil)
 	if err == nil {
 		f.DropPadding(state.Size)
 		f.table.Kernel.StorePages(f.ID, state.Size-1, slices.Concat(lastByte...))

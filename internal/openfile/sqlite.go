@@ -31,7 +31,7 @@ func isWALHeader(header []byte) bool {
 }
 
 func (f *File) isWALDatabase(ctx context.Context) (bool, error) {
-	parts, err := f.read(ctx, make([]byte, sqliteHeaderPrefixSize), 0, sqliteHeaderPrefixSize)
+	parts, err := f.read(ctx, make([]byte, sqliteHeaderPrefixSize), 0, sqliteHeaderPrefixSize, nil)
 	return isWALHeader(slices.Concat(parts...)), err
 }
 

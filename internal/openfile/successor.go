@@ -54,7 +54,7 @@ func (t *Table) discardAbandonedWrites(ctx context.Context, identity id.Identity
 				}
 			}
 			if state, view := f.getView(); view == viewClean && !state.HasUnsavedContent && state.Size > 0 {
-				parts, _ := f.read(ctx, make([]byte, 1), state.Size-1, 1) // The successor's own read reports a failure.
+				parts, _ := f.read(ctx, make([]byte, 1), state.Size-1, 1, nil) // The successor's own read reports a failure.
 				size, lastByte = state.Size, slices.Concat(parts...)
 			}
 			return nil

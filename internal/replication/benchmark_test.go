@@ -29,9 +29,12 @@ var benchmarkPeerCount = flag.Int("benchmark-peers", 16, "number of peers in the
 const largeBlockSize = 256 << 10
 
 // startTLSCluster starts peers in this process, with TLS on loopback and files in the temporary directory.
-func startTLSCluster(b *testing.B) *cluster {
+func startTLSCluster(b *testing.B) *cluster { return startSizedTLSCluster(b, *benchmarkPeerCount, 0) }
+
+// startSizedTLSCluster takes the size of each peer's memory tier, or zero for the default.
+func startSizedTLSCluster(b testing.TB, peerCount int, memoryBytes int64) *cluster {
 	authority, directory := pki.NewAuthority(), b.TempDir()
-	return replicationtest.Start(b, options{PeerCount: *benchmarkPeerCount, Configure: func(_ int, config *peerConfig) {
+	return replicationtest.Start(b, options{PeerCount: peerCount, Configure: func(_ int, config *peerConfig) {
 		name := config.Overlay.Self.Name
 		credentials, err := authority.IssueCredentials(name, rpc.RolePeer, time.Now().Add(time.Hour))
 		require.NoError(b, err)
@@ -41,7 +44,7 @@ func startTLSCluster(b *testing.B) *cluster {
 		config.Overlay.Self.Address, config.Overlay.Transport, config.Replication.Transport = endpoint.Address(), endpoint, endpoint
 		config.Replication.BucketBits = replication.DefaultBucketBits
 		config.Store = blockstore.Config{Directory: filepath.Join(directory, name+"-store")}
-		config.Cache = blockcache.Config{Directory: filepath.Join(directory, name+"-cache"), DiskBytes: 512 << 20}
+		config.Cache = blockcache.Config{Directory: filepath.Join(directory, name+"-cache"), MemoryBytes: memoryBytes, DiskBytes: 512 << 20}
 	}})
 }
 

@@ -36,7 +36,7 @@ func runWithUnconnectedReader(t *testing.T, test func(t *testing.T, c *cluster, 
 func countDelayedTiles(t *testing.T, reader *testPeer, hashes []id.Hash) (delayedCount int) {
 	for _, hash := range hashes {
 		startTime := time.Now()
-		results, err := reader.Service.GetSlices(t.Context(), []blockslice.Request{newSliceRequest(hash)})
+		results, err := reader.Service.GetSlices(t.Context(), []blockslice.Request{newSliceRequest(hash)}, nil)
 		require.NoError(t, err)
 		require.True(t, results[0].Verify(hash))
 		if time.Since(startTime) > 2*roundTrip {

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -34,9 +35,9 @@ func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) (isL
 }
 
 // GetSlices calls [fetch.Client.GetSlices].
-func (s *Service) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
+func (s *Service) GetSlices(ctx context.Context, requests []blockslice.Request, scope *blockbuffer.Scope) ([]blockslice.Slice, error) {
 	s.fence.WaitUntilCurrent(ctx)
-	return s.fetcher.GetSlices(ctx, requests)
+	return s.fetcher.GetSlices(ctx, requests, scope)
 }
 
 // Warm calls [fetch.Client.Warm].

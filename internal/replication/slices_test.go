@@ -265,7 +265,7 @@ func TestNeighborServesAPartOfItsSlices(t *testing.T) {
 			for _, hash := range hashes {
 				requests = append(requests, blockslice.Request{Hash: hash, BlockSize: largeBlockSize, Leaves: blockslice.GetLeaves(offset, tileSize)})
 			}
-			results, err := peer.Service.GetSlices(t.Context(), requests)
+			results, err := peer.Service.GetSlices(t.Context(), requests, nil)
 			require.NoError(t, err)
 			for index, result := range results {
 				block, err := listHolders(c, hashes[index])[0].Store.Get(hashes[index])

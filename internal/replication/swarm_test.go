@@ -147,7 +147,7 @@ func TestSourceServesFromItsDiskCache(t *testing.T) {
 		hashes := uploadBlocks(t, c.Peers[0], blockCount, 4<<10)
 		source, reader := addSourceAndReader(t, c, hashes)
 		require.NoError(t, source.Cache.Flush(t.Context()))
-		_, isInMemory := source.Cache.GetFromMemory(hashes[0])
+		_, isInMemory := source.Cache.DescribeInMemory(hashes[0])
 		require.False(t, isInMemory)
 		requireReadable(t, reader, hashes)
 		require.EqualValues(t, blockCount, sumMetric(t, "neighbor_hits_total", reader))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -51,7 +52,7 @@ func (g blockGetter) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	return blocks[0], nil
 }
 
-func (g blockGetter) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
+func (g blockGetter) GetSlices(ctx context.Context, requests []blockslice.Request, _ *blockbuffer.Scope) ([]blockslice.Slice, error) {
 	blocks, err := g.GetMany(ctx, sliceutil.Map(requests, func(request blockslice.Request) id.Hash { return request.Hash }))
 	return sliceutil.Map(blocks, blockslice.NewWhole), err
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -35,6 +36,7 @@ var (
 
 type callResult struct {
 	payload   []byte
+	buffer    *blockbuffer.Buffer // of payload; the receiver has the reference
 	errorKind errkind.Kind
 	lossCause error // the connection ended first
 }
@@ -43,6 +45,7 @@ type callResult struct {
 type pendingCall struct {
 	results  chan callResult
 	observer ProgressObserver // may be nil
+	isPooled bool             // the caller has a ResponseScope
 }
 
 var resultChannels = sync.Pool{New: func() any { return make(chan callResult, 1) }}
@@ -103,14 +106,7 @@ func (c *clientConnection) readResponses() error {
 		if header.frameType != frameResponse && header.frameType != framePong {
 			return fmt.Errorf("unexpected frame of type %d", header.frameType)
 		}
-		shouldKeep, reportProgress := true, func() {}
-		if header.size > largePayloadSize {
-			var observer ProgressObserver
-			if observer, shouldKeep = c.findObserverOfResponse(header.callID); observer != nil {
-				reportProgress = observer.RecordProgress
-			}
-		}
-		payload, err := c.stream.readPayload(header.size, shouldKeep, reportProgress)
+		result, shouldKeep, err := c.readResult(header)
 		if err != nil {
 			return err
 		}
@@ -123,7 +119,7 @@ func (c *clientConnection) readResponses() error {
 		c.mutex.Unlock()
 		switch {
 		case isAnswered && call.results != nil:
-			call.results <- callResult{payload: payload, errorKind: header.errorKind}
+			call.results <- result
 		case call.observer == nil:
 		case header.flags&flagIsDelivered != 0:
 			call.observer.RecordDelivery()
@@ -133,22 +129,41 @@ func (c *clientConnection) readResponses() error {
 	}
 }
 
-// findObserverOfResponse returns the observer of the call. If that has none or was abandoned, it returns that of the
-// next call with one, whose response is queued behind this one, or nil.
-func (c *clientConnection) findObserverOfResponse(callID uint32) (observer ProgressObserver, isPending bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	own, isPending := c.pending[callID]
-	if own.observer != nil {
-		return own.observer, true
+// readResult reads the payload after header. It discards that if the call was abandoned.
+func (c *clientConnection) readResult(header frameHeader) (result callResult, isKept bool, err error) {
+	result.errorKind = header.errorKind
+	if header.size == 0 {
+		return result, true, nil
 	}
+	c.mutex.Lock()
+	call, isPending := c.pending[header.callID]
+	if header.size > largePayloadSize && call.observer == nil {
+		call.observer = c.findNextObserverLocked(header.callID)
+	}
+	c.mutex.Unlock()
+	reportProgress := func() {}
+	if call.observer != nil {
+		reportProgress = call.observer.RecordProgress
+	}
+	switch {
+	case !isPending:
+	case call.isPooled:
+		result.payload, result.buffer = blockbuffer.Allocate(header.size)
+	default:
+		result.payload = make([]byte, header.size)
+	}
+	return result, isPending, c.stream.readPayload(header.size, result.payload, reportProgress)
+}
+
+// findNextObserverLocked returns the observer of the next call with one, whose response is queued behind that of callID, or nil.
+func (c *clientConnection) findNextObserverLocked(callID uint32) (observer ProgressObserver) {
 	leastDistance := uint32(math.MaxInt32) // call IDs wrap around
 	for otherID, other := range c.pending {
 		if distance := otherID - callID; other.observer != nil && distance < leastDistance {
 			observer, leastDistance = other.observer, distance
 		}
 	}
-	return observer, isPending
+	return observer
 }
 
 func (c *clientConnection) close(cause error) {
@@ -279,7 +294,7 @@ func (c *clientConnection) waitForDial(ctx context.Context) error {
 
 // finishCall sends the request of a registered call and waits for its response.
 func (c *clientConnection) finishCall(ctx context.Context, method *Method, header frameHeader, isBusy bool, request, response Message,
-	results chan callResult) error {
+	results chan callResult, scope *ResponseScope) error {
 	if err := c.queue.send(ctx, header, request, sendOptions{mayWait: true, isBusy: isBusy}); err != nil {
 		c.abandonCall(header.callID)
 		return NewCallError(method, c.key.address, false, err)
@@ -287,6 +302,10 @@ func (c *clientConnection) finishCall(ctx context.Context, method *Method, heade
 	select {
 	case result := <-results:
 		resultChannels.Put(results)
+		if result.buffer != nil {
+			scope.Adopt(result.buffer)
+			scope.buffer = result.buffer
+		}
 		switch {
 		case result.lossCause != nil:
 			return NewCallError(method, c.key.address, true, result.lossCause)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -96,9 +97,9 @@ func (c *serverConnection) reportProgress() {
 }
 
 // readObservedPayload reads the payload of a request whose caller has a ProgressObserver.
-func (c *serverConnection) readObservedPayload(header frameHeader) ([]byte, error) {
+func (c *serverConnection) readObservedPayload(header frameHeader, payload []byte) error {
 	pong, reportTime := frameHeader{frameType: framePong, callID: header.callID}, time.Now()
-	payload, err := c.stream.readPayload(header.size, true, func() {
+	err := c.stream.readPayload(header.size, payload, func() {
 		if time.Since(reportTime) >= TransferReportInterval {
 			reportTime = time.Now()
 			c.queue.sendControlFrame(pong)
@@ -108,7 +109,7 @@ func (c *serverConnection) readObservedPayload(header frameHeader) ([]byte, erro
 		pong.flags = flagIsDelivered
 		c.queue.sendControlFrame(pong)
 	}
-	return payload, err
+	return err
 }
 
 // readRequest reads one payload and starts its handler. A refused request is answered at once and never stored.
@@ -120,16 +121,15 @@ func (c *serverConnection) readRequest(header frameHeader) error {
 	if refusal != nil {
 		c.server.metrics.refusedRequests.Inc()
 		c.respond(header, nil, nil, refusal, sendOptions{})
-		_, err := c.stream.readPayload(header.size, false, c.reportProgress)
-		return err
+		return c.stream.readPayload(header.size, nil, c.reportProgress)
 	}
-	var payload []byte
+	payload := make([]byte, header.size)
 	var err error
 	isObserved := header.flags&flagReportsProgress != 0
 	if isObserved {
-		payload, err = c.readObservedPayload(header)
+		err = c.readObservedPayload(header, payload)
 	} else {
-		payload, err = c.stream.readPayload(header.size, true, c.reportProgress)
+		err = c.stream.readPayload(header.size, payload, c.reportProgress)
 	}
 	if err != nil {
 		c.releaseBudget(header.size)
@@ -156,6 +156,9 @@ func (c *serverConnection) readRequest(header frameHeader) error {
 	c.mutex.Unlock()
 	if isObserved {
 		next.ctx = WithProgressReporter(next.ctx, func() { c.queue.sendControlFrame(frameHeader{frameType: framePong, callID: header.callID}) })
+	}
+	if route.Method.Bulk {
+		next.ctx = context.WithValue(next.ctx, handlerScopeKey{}, &next.scope)
 	}
 	c.server.submitTask(next)
 	return nil
@@ -215,6 +218,7 @@ type task struct {
 	payload    []byte
 	ctx        context.Context
 	cancel     context.CancelFunc // nil if ctx is the connection's
+	scope      blockbuffer.Scope
 }
 
 func (t *task) run() {
@@ -232,6 +236,7 @@ func (t *task) run() {
 	if !errors.Is(t.ctx.Err(), context.Canceled) {
 		c.respond(t.header, t.route.Method, response, err, sendOptions{mayWait: true, isBusy: isBusy})
 	}
+	t.scope.Close()
 	if t.cancel != nil {
 		t.cancel()
 	}

@@ -152,8 +152,8 @@ func (p *connectionPool) call(ctx context.Context, address string, method *Metho
 	}
 	defer p.metrics.observeCall(method, time.Now())
 	results := resultChannels.Get().(chan callResult)
-	observer := GetProgressObserver(ctx, method)
-	connection, callID, isBusy, err := p.beginRequest(address, method, pendingCall{results, observer})
+	observer, scope := GetProgressObserver(ctx, method), getResponseScope(ctx, method)
+	connection, callID, isBusy, err := p.beginRequest(address, method, pendingCall{results, observer, scope != nil})
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (p *connectionPool) call(ctx context.Context, address string, method *Metho
 	if observer != nil {
 		header.flags = flagReportsProgress
 	}
-	return connection.finishCall(ctx, method, header, isBusy, request, response, results)
+	return connection.finishCall(ctx, method, header, isBusy, request, response, results, scope)
 }
 
 func (p *connectionPool) send(address string, method *Method, request Message) error {

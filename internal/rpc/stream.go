@@ -150,13 +150,10 @@ func (s *stream) readHeader() (frameHeader, error) {
 	return decodeFrameHeader(&s.header)
 }
 
-// readPayload returns the next size bytes, or discards them in constant memory unless shouldKeep is set.
+// readPayload fills payload with the next size bytes, or discards them in constant memory if it is nil.
 // It calls reportProgress after each progressUnitSize bytes of a large payload.
-func (s *stream) readPayload(size int, shouldKeep bool, reportProgress func()) ([]byte, error) {
-	var payload []byte
-	if shouldKeep {
-		payload = make([]byte, size)
-	}
+func (s *stream) readPayload(size int, payload []byte, reportProgress func()) error {
+	shouldKeep := payload != nil
 	readChunk := func(offset, length int) (err error) {
 		if shouldKeep {
 			_, err = io.ReadFull(s.reader, payload[offset:offset+length])
@@ -166,23 +163,23 @@ func (s *stream) readPayload(size int, shouldKeep bool, reportProgress func()) (
 		return err
 	}
 	if size <= largePayloadSize {
-		return payload, readChunk(0, size)
+		return readChunk(0, size)
 	}
 	s.socket.isReadingAhead = s.tls != nil && shouldKeep
 	for offset := 0; offset < size; offset += progressUnitSize {
 		if offset%largePayloadSize == 0 {
 			if err := s.socket.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		if err := readChunk(offset, min(progressUnitSize, size-offset)); err != nil {
-			return nil, err
+			return err
 		}
 		s.recordArrival()
 		reportProgress()
 	}
 	s.socket.isReadingAhead = false
-	return payload, s.socket.SetReadDeadline(time.Time{})
+	return s.socket.SetReadDeadline(time.Time{})
 }
 
 // write sends plaintext. Unless mayBlock is set it stops when the socket's buffer is full, and returns a copy of the

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -53,7 +54,7 @@ func (m *memoryBlocks) GetMany(ctx context.Context, hashes []id.Hash) (blocks []
 	return blocks, nil
 }
 
-func (m *memoryBlocks) GetSlices(ctx context.Context, requests []blockslice.Request) (parts []blockslice.Slice, err error) {
+func (m *memoryBlocks) GetSlices(ctx context.Context, requests []blockslice.Request, _ *blockbuffer.Scope) (parts []blockslice.Slice, err error) {
 	for _, request := range requests {
 		block, err := m.Get(ctx, request.Hash)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -117,10 +118,11 @@ func listRequests(extents []extent) (requests []blockslice.Request, requestIndex
 	return requests, requestIndexes
 }
 
-// readExtents returns the bytes of each extent, which are shared. It fetches their leaves in parallel.
-func (s *Store) readExtents(ctx context.Context, extents []extent) ([][]byte, error) {
+// readExtents returns the bytes of each extent, which are shared and valid for the duration of scope. It fetches their
+// leaves in parallel.
+func (s *Store) readExtents(ctx context.Context, extents []extent, scope *blockbuffer.Scope) ([][]byte, error) {
 	requests, requestIndexes := listRequests(extents)
-	sources, err := s.getter.GetSlices(ctx, requests)
+	sources, err := s.getter.GetSlices(ctx, requests, scope)
 	if err != nil {
 		return nil, classifyChildError(err)
 	}
@@ -144,6 +146,8 @@ func (s *Store) readExtents(ctx context.Context, extents []extent) ([][]byte, er
 
 // joinExtents returns the bytes of extents in one new buffer.
 func (s *Store) joinExtents(ctx context.Context, extents []extent) ([]byte, error) {
-	data, err := s.readExtents(ctx, extents)
+	var scope blockbuffer.Scope
+	defer scope.Close()
+	data, err := s.readExtents(ctx, extents, &scope)
 	return slices.Concat(data...), err
 }

@@ -89,7 +89,7 @@ func (s *Store) compareBytes(ctx context.Context, a, b Content, offset, end int6
 			pairs = append(pairs, x, y)
 		}
 	}
-	data, err := s.readExtents(ctx, pairs)
+	data, err := s.readExtents(ctx, pairs, nil)
 	for ; len(data) > 0; data = data[2:] {
 		if !bytes.Equal(data[0], data[1]) {
 			return errBytesDiffer

@@ -36,7 +36,7 @@ func (e *FileEditor) CopyRange(ctx context.Context, source Content, sourceOffset
 		if isAligned && to-from == block.getLength() && isRestZero {
 			return e.runChange(ctx, 0, func() error { return e.setStoredBlock(ctx, (blockOffset+distance)/blockSize, blockChange{block, true}) })
 		}
-		data, err := e.store.readExtents(ctx, appendRange(nil, block.listExtents(), from-blockOffset, to-blockOffset))
+		data, err := e.store.readExtents(ctx, appendRange(nil, block.listExtents(), from-blockOffset, to-blockOffset), nil)
 		for position := 0; position < len(data) && err == nil; position++ {
 			err = e.WriteAt(ctx, data[position], from+distance)
 			from += int64(len(data[position]))

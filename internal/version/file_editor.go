@@ -214,7 +214,7 @@ func (e *FileEditor) readSlices(ctx context.Context, offset int64, length int) (
 			return overlayExtents(extents, block.extents)
 		}
 		return extents
-	}))
+	}), nil)
 }
 
 // CopyWrittenRange writes the bytes from offset up to end, all of which were written to e, at the same offset of target.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -32,6 +33,11 @@ func (c Content) clampFileRange(offset, length int64) (int64, error) {
 // ReadSlices returns up to length bytes of a file from offset, as consecutive slices that are shared and must not be
 // modified. The result is short only at the end of the file. It fetches only the leaves that it needs, in parallel.
 func (s *Store) ReadSlices(ctx context.Context, content Content, offset int64, length int) ([][]byte, error) {
+	return s.BorrowSlices(ctx, content, offset, length, nil)
+}
+
+// BorrowSlices is ReadSlices for the duration of scope, after which the memory of the blocks can be reused.
+func (s *Store) BorrowSlices(ctx context.Context, content Content, offset int64, length int, scope *blockbuffer.Scope) ([][]byte, error) {
 	end, err := content.clampFileRange(offset, int64(length))
 	if err != nil || end == offset {
 		return nil, err
@@ -43,14 +49,18 @@ func (s *Store) ReadSlices(ctx context.Context, content Content, offset int64, l
 	if err != nil {
 		return nil, err
 	}
-	return s.readExtents(ctx, extents)
+	return s.readExtents(ctx, extents, scope)
 }
 
 // ReadAt fills buffer with the bytes of a file from offset. The count is short only at the end of the file, and
 // the error is never io.EOF.
 func (s *Store) ReadAt(ctx context.Context, content Content, buffer []byte, offset int64) (int, error) {
+	var scope *blockbuffer.Scope
+	defer func() { scope.Close() }()
 	return fillBuffer(buffer, offset, func(offset int64, length int) ([][]byte, error) {
-		return s.ReadSlices(ctx, content, offset, length)
+		scope.Close() // The previous batch has been copied.
+		scope = new(blockbuffer.Scope)
+		return s.BorrowSlices(ctx, content, offset, length, scope)
 	})
 }
 

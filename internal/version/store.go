@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -18,8 +19,9 @@ import (
 type Getter interface {
 	Get(ctx context.Context, hash id.Hash) ([]byte, error)
 	GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error)
-	// GetSlices returns for each request a slice that answers it, which may be the whole block.
-	GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error)
+	// GetSlices returns for each request a slice that answers it, which may be the whole block. They are valid
+	// for the duration of scope.
+	GetSlices(ctx context.Context, requests []blockslice.Request, scope *blockbuffer.Scope) ([]blockslice.Slice, error)
 	// Prefetch starts to fetch blocks or slices, and does not wait. A reader needs them after bytesAhead other bytes. It
 	// reports whether none of them must come from another peer.
 	Prefetch(requests []blockslice.Request, bytesAhead int64) (isLocal bool)

@@ -87,7 +87,7 @@ func (k *task) readFile(ctx context.Context, f *file) error {
 				k.prefetchBlocks(f, start, prefetchedEnd, int64(start-index)*blockSize)
 			}
 		}
-		results, err := k.service.GetSlices(ctx, f.requests[index:next:next])
+		results, err := k.service.GetSlices(ctx, f.requests[index:next:next], nil)
 		if err != nil {
 			return err
 		}

@@ -46,9 +46,10 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, _ []by
 		offset, length := int64(input.Offset), int(input.Size)
 		r.recordRead(offset, int64(length))
 		r.RecordRead(state.Node, offset, int64(length))
-		slices, err := r.ReadPastFile(state.Node, offset, length)
+		reply := new(treefs.ReadResult)
+		slices, err := r.ReadPastFile(state.Node, offset, length, &reply.Scope)
 		if err == nil {
-			result = r.NewReadResult(slices)
+			result = r.FinishRead(reply, slices)
 		}
 		return err
 	})

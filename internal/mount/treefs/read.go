@@ -1,6 +1,7 @@
 package treefs
 
 import (
+	"bytes"
 	"context"
 	"syscall"
 
@@ -8,20 +9,43 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// ReadPastFile returns a range of file.
-func (r *Request[State]) ReadPastFile(file tree.Node, offset int64, length int) ([][]byte, error) {
-	slices, err := r.fs.Tree.Versions.ReadSlices(r, file.Root.Content, offset, length)
+// ReadPastFile returns a range of file, which is valid for the duration of scope.
+func (r *Request[State]) ReadPastFile(file tree.Node, offset int64, length int, scope *blockbuffer.Scope) ([][]byte, error) {
+	slices, err := r.fs.Tree.Versions.BorrowSlices(r, file.Root.Content, offset, length, scope)
 	return slices, tree.ClassifyBlockError(err)
 }
 
-// NewReadResult returns the reply to a READ that has read slices, and counts it for `pumalo top`.
-func (r *Request[State]) NewReadResult(slices [][]byte) fuse.ReadResult {
-	result := fuse.ReadResultVector(slices)
-	r.RecordActivity(activity.Read, result.Size())
+// ReadResult is the reply to a READ. Its Scope ends once the reply has been sent.
+type ReadResult struct {
+	Scope  blockbuffer.Scope
+	slices [][]byte
+	size   int
+}
+
+// Slices returns the bytes without copying them.
+func (r *ReadResult) Slices() ([][]byte, fuse.Status) { return r.slices, fuse.OK }
+
+// Bytes implements fuse.ReadResult.
+func (r *ReadResult) Bytes([]byte) ([]byte, fuse.Status) { return bytes.Join(r.slices, nil), fuse.OK }
+
+// Size implements fuse.ReadResult.
+func (r *ReadResult) Size() int { return r.size }
+
+// Done implements fuse.ReadResult.
+func (r *ReadResult) Done() { r.Scope.Close() }
+
+// FinishRead completes result with the slices that were read in its Scope, and counts them for `pumalo top`.
+func (r *Request[State]) FinishRead(result *ReadResult, slices [][]byte) fuse.ReadResult {
+	result.slices = slices
+	for _, slice := range slices {
+		result.size += len(slice)
+	}
+	r.RecordActivity(activity.Read, result.size)
 	return result
 }
 

@@ -1,9 +1,9 @@
 package fetch
 
 import (
-	"sync"
 	"sync/atomic"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
@@ -12,8 +12,6 @@ import (
 
 // outboardSlotCount outboards take 10 MB, and cover 4 GiB of blocks.
 const outboardSlotCount = 1 << 14
-
-var blockBuffers = sync.Pool{New: func() any { return new([blockslice.MaxBlockSize]byte) }}
 
 // sliceCutter cuts slices out of this peer's blocks. It keeps the outboards of recent blocks, so that only the first
 // slice of a block reads and hashes all of it. A block takes over the slot of another.
@@ -37,24 +35,25 @@ func (c *sliceCutter) cutFromMemory(cached blockslice.Slice, request blockslice.
 	return cached.Cut(request)
 }
 
-// readFromStore returns the verified answer to request, if the store has an intact copy.
-func (c *sliceCutter) readFromStore(request blockslice.Request) (blockslice.Slice, bool) {
+// readFromStore returns the verified answer to request, if the store has an intact copy. It is valid for the duration of scope.
+func (c *sliceCutter) readFromStore(request blockslice.Request, scope *blockbuffer.Scope) (blockslice.Slice, bool) {
 	entry, isStored := c.store.Stat(request.Hash)
 	if !isStored {
 		return blockslice.Slice{}, false
 	}
 	if !request.IsWhole() && int(entry.Size) == request.BlockSize {
-		buffer := blockBuffers.Get().(*[blockslice.MaxBlockSize]byte)
-		defer blockBuffers.Put(buffer)
+		var readScope blockbuffer.Scope
+		defer readScope.Close()
 		part, isIntact := c.cutBlock(request, func(offset, length int) ([]byte, error) {
-			return buffer[:length], c.store.ReadUnverified(request.Hash, buffer[:length], offset)
+			data, _ := readScope.Allocate(length)
+			return data, c.store.ReadUnverified(request.Hash, data, offset)
 		})
 		if isIntact {
 			return part.Clone(), true
 		}
 	}
-	data, err := c.store.Get(request.Hash) // It quarantines a corrupt block.
-	return blockslice.NewWhole(data), err == nil
+	data, buffer, err := c.store.Borrow(request.Hash, scope) // It quarantines a corrupt block.
+	return blockslice.NewWhole(data).InBuffer(buffer), err == nil
 }
 
 // cutBlock is blockslice.Outboard.Cut, for a block of the requested size.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -29,7 +30,7 @@ const (
 // errkind.NotFound if a continuous member of the bucket and every peer of the Registry lack the block, and with
 // errkind.Unavailable if the peers that could have it do not answer.
 func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
-	read := c.startRead(blockslice.NewWholeRequest(hash))
+	read := c.startRead(blockslice.NewWholeRequest(hash), nil)
 	c.runAwaitedLoads(ctx, read.loads)
 	block, err := c.waitForRead(ctx, &read)
 	return block.Data, err
@@ -37,21 +38,27 @@ func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 
 // GetMany is Get for many blocks, with one request to each holder.
 func (c *Client) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
-	blocks, err := c.GetSlices(ctx, sliceutil.Map(hashes, blockslice.NewWholeRequest))
+	blocks, err := c.GetSlices(ctx, sliceutil.Map(hashes, blockslice.NewWholeRequest), nil)
 	return sliceutil.Map(blocks, func(block blockslice.Slice) []byte { return block.Data }), err
 }
 
 // GetSlices is GetMany for parts of blocks. It fetches only the leaves that are neither cached nor being fetched. A
-// result may have more leaves than were requested.
-func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
-	reads, loads := c.startReads(requests)
+// result may have more leaves than were requested, and is valid for the duration of scope.
+func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request, scope *blockbuffer.Scope) ([]blockslice.Slice, error) {
+	reads, loads := c.startReads(requests, scope)
 	c.runAwaitedLoads(ctx, loads)
-	return c.waitForReads(ctx, reads)
+	results, err := c.waitForReads(ctx, reads)
+	if err == nil && scope != nil && scope.FillsPageCache {
+		for _, request := range requests {
+			c.Cache.MarkDelivered(request, c.Store.Contains)
+		}
+	}
+	return results, err
 }
 
 // startReads returns the reads of requests, and all of their loads.
-func (c *Client) startReads(requests []blockslice.Request) (reads []pendingRead, loads []*load) {
-	reads = sliceutil.Map(requests, c.startRead)
+func (c *Client) startReads(requests []blockslice.Request, scope *blockbuffer.Scope) (reads []pendingRead, loads []*load) {
+	reads = sliceutil.Map(requests, func(request blockslice.Request) pendingRead { return c.startRead(request, scope) })
 	for _, read := range reads {
 		loads = append(loads, read.loads...)
 	}
@@ -87,7 +94,7 @@ func (c *Client) waitForReads(ctx context.Context, reads []pendingRead) ([]block
 // FindLost reports for each block whether Get fails with errkind.NotFound. It searches for all of them at once.
 func (c *Client) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error) {
 	isLost := make([]bool, len(hashes))
-	reads, loads := c.startReads(sliceutil.Map(hashes, blockslice.NewWholeRequest))
+	reads, loads := c.startReads(sliceutil.Map(hashes, blockslice.NewWholeRequest), nil)
 	c.runAwaitedLoads(ctx, loads)
 	for index, read := range reads {
 		_, err := c.waitForRead(ctx, &read)
@@ -125,7 +132,7 @@ func (c *Client) Warm(ctx context.Context, hashes []id.Hash) error {
 	remote := sliceutil.Filter(hashes, func(hash id.Hash) bool { return !c.Store.Contains(hash) })
 	for batch := range slices.Chunk(remote, warmBatchSize) {
 		token := c.Fence.GetToken()
-		reads, loads := c.startReads(sliceutil.Map(batch, blockslice.NewWholeRequest))
+		reads, loads := c.startReads(sliceutil.Map(batch, blockslice.NewWholeRequest), nil)
 		c.runAwaitedLoads(ctx, loads)
 		blocks, err := c.waitForReads(ctx, reads)
 		if err != nil {
@@ -146,6 +153,7 @@ func (c *Client) Warm(ctx context.Context, hashes []id.Hash) error {
 // pendingRead is the answer to a request: what was in memory, merged with the results of loads.
 type pendingRead struct {
 	request  blockslice.Request
+	scope    *blockbuffer.Scope
 	cached   blockslice.Slice
 	isCached bool
 	loads    []*load
@@ -160,10 +168,10 @@ func (r pendingRead) getToken(localToken purgefence.Token) purgefence.Token {
 	return token
 }
 
-// findInMemory returns a read without loads, and the request for what it lacks.
-func (c *Client) findInMemory(request blockslice.Request) (read pendingRead, remainder blockslice.Request, isAnswered bool) {
-	read.request = request
-	if read.cached, read.isCached = c.Cache.GetFromMemory(request.Hash); read.isCached && read.cached.Answers(request) {
+// findInMemory returns a read without loads, and the request for what it lacks. cached is what the memory tier has of the block.
+func (c *Client) findInMemory(request blockslice.Request, cached blockslice.Slice, isCached bool) (read pendingRead, remainder blockslice.Request, isAnswered bool) {
+	read = pendingRead{request: request, cached: cached, isCached: isCached}
+	if isCached && cached.Answers(request) {
 		return read, request, true
 	}
 	if data, isUploading := c.GetPendingBlock(request.Hash); isUploading {
@@ -176,12 +184,13 @@ func (c *Client) findInMemory(request blockslice.Request) (read pendingRead, rem
 }
 
 // startRead returns a read whose unclaimed loads the caller must run.
-func (c *Client) startRead(request blockslice.Request) pendingRead {
-	read, remainder, isAnswered := c.findInMemory(request)
-	if isAnswered {
+func (c *Client) startRead(request blockslice.Request, scope *blockbuffer.Scope) pendingRead {
+	cached, isCached := c.Cache.GetFromMemory(request.Hash, scope)
+	read, remainder, isAnswered := c.findInMemory(request, cached, isCached)
+	if read.scope = scope; isAnswered {
 		c.metrics.memoryReadBytes.Add(float64(cmp.Or(request.CountBytes(), len(read.cached.Data))))
 	} else {
-		read.loads = c.loads.joinLoads(remainder)
+		read.loads = c.loads.joinLoadsAsReader(remainder, scope)
 	}
 	return read
 }
@@ -192,7 +201,7 @@ func (c *Client) waitForRead(ctx context.Context, read *pendingRead) (blockslice
 	for index, l := range read.loads {
 		switch err := c.waitForLoad(ctx, l); {
 		case errors.Is(err, errLoadAbandoned):
-			*read = c.startRead(read.request)
+			*read = c.startRead(read.request, read.scope)
 			c.runAwaitedLoads(ctx, read.loads)
 			return c.waitForRead(ctx, read)
 		case err != nil:
@@ -293,16 +302,26 @@ func (c *Client) isLocal(request blockslice.Request) bool {
 	return c.Cache.Contains(request) || c.Store.Contains(request.Hash) && !c.Store.IsLost(request.Hash)
 }
 
+// newLoadScope returns nil for a scan, whose results are never released and so would only drain the pools.
+func newLoadScope(isScan bool) *blockbuffer.Scope {
+	if isScan {
+		return nil
+	}
+	return new(blockbuffer.Scope)
+}
+
 // readFromDisk finishes l if the local store or cache has an intact copy.
 func (c *Client) readFromDisk(l *load) {
 	token := c.Fence.GetToken()
-	if result, isStored := c.cutter.readFromStore(l.Request); isStored {
+	scope := newLoadScope(l.isScan)
+	defer scope.Close()
+	if result, isStored := c.cutter.readFromStore(l.Request, scope); isStored {
 		if !l.isScan {
 			c.metrics.storeReadBytes.Add(float64(result.GetEncodedSize()))
 			result = c.putThroughFence(c.Cache.PutInMemory, l.Hash, result, token)
 		}
 		c.finishLoad(l, result, token, nil)
-	} else if result, isCached := c.Cache.Get(l.Request); isCached {
+	} else if result, isCached := c.Cache.Get(l.Request, scope); isCached {
 		c.metrics.diskCacheReadBytes.Add(float64(len(result.Data)))
 		c.finishLoad(l, result, token, nil)
 	}

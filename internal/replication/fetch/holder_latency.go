@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 // A block is requested from the holder that should answer first. That avoids new connections, slow machines, and the queues
@@ -30,9 +31,10 @@ func isTileRequest(request *replicationpb.FetchRequest) bool {
 }
 
 // callHolder is callFetch that records the latency of holder. Concurrent updates may lose a sample.
-func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *replicationpb.FetchRequest, scope *rpc.ResponseScope,
+) (*replicationpb.FetchResponse, error) {
 	startTime := c.Peers.GetUptime()
-	response, err := c.callFetch(ctx, holder, request)
+	response, err := c.callFetch(ctx, holder, request, scope)
 	latency, size := min(c.Peers.GetUptime()-startTime, time.Second), 0
 	for _, result := range response.GetResults() {
 		size += len(result.Data)

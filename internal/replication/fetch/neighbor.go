@@ -7,6 +7,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -16,30 +17,36 @@ func (c *Client) fetchFromNeighbor(source *peers.Peer, fetches []*fetch, message
 	ctx, cancel := context.WithTimeout(c.Lifetime, RequestTimeout)
 	defer cancel()
 	for remaining := fetches; len(remaining) > 0; message = nil {
-		request := replicationpb.NewFetchRequest(sliceutil.Map(remaining, func(f *fetch) blockslice.Request { return f.Request }), replicationpb.ModeNeighbor)
-		request.SwarmMessage, request.Reader = message, c.Peers.Self.Encoded
-		response, err := c.callFetch(ctx, source, request)
-		if err != nil {
-			break
-		}
-		if response.SwarmMessage != nil {
-			_, _ = c.swarm.handleMessage(ctx, nil, response.SwarmMessage) // It may be lost.
-		}
-		var deferred []*fetch
-		for index, f := range remaining {
-			result := response.Results[index]
-			switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
-			case result.IsDeferred:
-				deferred = append(deferred, f)
-			case !result.IsFound:
-				c.metrics.neighborMisses.Inc()
-			case c.verifySlice(source, f.Hash, answer):
-				c.metrics.neighborHits.Inc()
-				c.metrics.neighborBytes.Add(float64(answer.GetEncodedSize()))
-				c.finishFromPeers(f, answer, purgefence.DecodeToken(response.PurgeToken))
-			}
-		}
-		remaining = selectUnfinished(deferred)
+		remaining = selectUnfinished(c.requestFromNeighbor(ctx, source, remaining, message))
 	}
 	return len(selectUnfinished(fetches)) == 0
+}
+
+// requestFromNeighbor makes one request, and returns the fetches that must be requested again.
+func (c *Client) requestFromNeighbor(ctx context.Context, source *peers.Peer, fetches []*fetch, message *replicationpb.SwarmMessage) (deferred []*fetch) {
+	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), replicationpb.ModeNeighbor)
+	request.SwarmMessage, request.Reader = message, c.Peers.Self.Encoded
+	var scope rpc.ResponseScope
+	defer scope.Close()
+	response, err := c.callFetch(ctx, source, request, &scope)
+	if err != nil {
+		return nil
+	}
+	if response.SwarmMessage != nil {
+		_, _ = c.swarm.handleMessage(ctx, nil, response.SwarmMessage) // It may be lost.
+	}
+	for index, f := range fetches {
+		result := response.Results[index]
+		switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof).InBuffer(scope.GetBuffer()); {
+		case result.IsDeferred:
+			deferred = append(deferred, f)
+		case !result.IsFound:
+			c.metrics.neighborMisses.Inc()
+		case c.verifySlice(source, f.Hash, answer):
+			c.metrics.neighborHits.Inc()
+			c.metrics.neighborBytes.Add(float64(answer.GetEncodedSize()))
+			c.finishFromPeers(f, answer, purgefence.DecodeToken(response.PurgeToken))
+		}
+	}
+	return deferred
 }

@@ -29,7 +29,8 @@ func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) (isLo
 	for _, request := range requests {
 		distance := bytesAhead
 		bytesAhead += int64(request.CountBytes())
-		_, remainder, isAnswered := c.findInMemory(request)
+		cached, isCached := c.Cache.DescribeInMemory(request.Hash)
+		_, remainder, isAnswered := c.findInMemory(request, cached, isCached)
 		if isAnswered || c.loads.countBlocks() >= maxPrefetchCount {
 			continue
 		}

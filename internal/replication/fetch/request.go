@@ -4,12 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -27,7 +29,12 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 		defer f.endRequest(sent)
 	}
 	c.hedgeBudget.RecordRequests(1)
-	response, err := c.callHolder(ctx, target.source, request)
+	var scope *rpc.ResponseScope
+	if !fetches[0].isScan {
+		scope = new(rpc.ResponseScope)
+		defer scope.Close()
+	}
+	response, err := c.callHolder(ctx, target.source, request, scope)
 	var declined []*load
 	for index, f := range fetches {
 		switch {
@@ -39,7 +46,7 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 			f.isDeclined.Store(true)
 			declined = append(declined, f.load)
 		default:
-			c.applyFetchResult(ctx, target, f, response.Results[index], purgefence.DecodeToken(response.PurgeToken))
+			c.applyFetchResult(ctx, target, f, response.Results[index], scope.GetBuffer(), purgefence.DecodeToken(response.PurgeToken))
 		}
 	}
 	if err == nil && request.Reader != nil {
@@ -49,9 +56,9 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 }
 
 func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult,
-	token purgefence.Token,
+	buffer *blockbuffer.Buffer, token purgefence.Token,
 ) {
-	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
+	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof).InBuffer(buffer); {
 	case result.IsBucketComplete:
 		f.recordDenial(target.source, result)
 	case !result.IsFound:
@@ -115,22 +122,23 @@ func (c *Client) verifySlice(source *peers.Peer, hash id.Hash, answer blockslice
 // CallFetch returns a result for each of the request's hashes. At least one is not deferred.
 func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
 ) ([]*replicationpb.FetchResult, purgefence.Token, error) {
-	response, err := c.callFetch(ctx, source, request)
+	response, err := c.callFetch(ctx, source, request, nil)
 	if err != nil {
 		return nil, 0, err
 	}
 	return response.Results, purgefence.DecodeToken(response.PurgeToken), nil
 }
 
-func (c *Client) callFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
+// callFetch returns a response that is valid for the duration of scope, which may be nil.
+func (c *Client) callFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest, scope *rpc.ResponseScope,
 ) (response *replicationpb.FetchResponse, err error) {
 	source.PendingReadCount.Add(1)
 	defer source.PendingReadCount.Add(-1)
 	response = &replicationpb.FetchResponse{}
 	if source == c.Peers.Self {
-		response, err = c.server.handleFetch(ctx, nil, request)
+		response, err = c.server.answerFetch(ctx, request, nil)
 	} else {
-		err = c.Peers.CallPeer(ctx, source, replicationpb.FetchMethod, request, response)
+		err = c.Peers.CallPeer(rpc.WithResponseScope(ctx, scope), source, replicationpb.FetchMethod, request, response)
 	}
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -39,6 +40,11 @@ func startServer(client *Client) *server {
 }
 
 func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+	return s.answerFetch(ctx, message, rpc.GetHandlerScope(ctx))
+}
+
+// answerFetch returns a response that is valid for the duration of scope.
+func (s *server) answerFetch(ctx context.Context, message *replicationpb.FetchRequest, scope *blockbuffer.Scope) (*replicationpb.FetchResponse, error) {
 	requests, err := message.DecodeRequests()
 	if err != nil {
 		return nil, err
@@ -75,7 +81,7 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 		case message.IgnoresCache && !s.Store.Contains(request.Hash):
 			result.IsBucketComplete, result.IsBucketRecreated = s.GetCompleteness(s.Layout.GetBucket(request.Hash))
 		default:
-			s.answerRequest(request, result)
+			s.answerRequest(request, result, scope)
 		}
 		size += len(result.Data) + len(result.Proof)
 	}
@@ -109,7 +115,7 @@ func (s *server) recordReader(reader *peers.Peer, requests []blockslice.Request,
 ) (demand swarm.Demand) {
 	for index, request := range requests {
 		entry, _ := s.Store.Stat(request.Hash)
-		cached, _ := s.Cache.GetFromMemory(request.Hash) // stale locations also send readers to a former holder
+		cached, _ := s.Cache.DescribeInMemory(request.Hash) // stale locations also send readers to a former holder
 		size := max(int(entry.Size), cached.BlockSize)
 		if size == 0 {
 			continue
@@ -123,21 +129,21 @@ func (s *server) recordReader(reader *peers.Peer, requests []blockslice.Request,
 	return demand
 }
 
-func (s *server) answerRequest(request blockslice.Request, result *replicationpb.FetchResult) {
-	if answer, isFound := s.readForPeer(request); isFound {
+func (s *server) answerRequest(request blockslice.Request, result *replicationpb.FetchResult, scope *blockbuffer.Scope) {
+	if answer, isFound := s.readForPeer(request, scope); isFound {
 		result.IsFound, result.Data, result.Proof = true, answer.Data, answer.Proof
 	} else {
 		result.IsBucketComplete, result.IsBucketRecreated = s.GetCompleteness(s.Layout.GetBucket(request.Hash))
 	}
 }
 
-func (s *server) readForPeer(request blockslice.Request) (blockslice.Slice, bool) {
-	cached, isCached := s.Cache.GetFromMemory(request.Hash)
+func (s *server) readForPeer(request blockslice.Request, scope *blockbuffer.Scope) (blockslice.Slice, bool) {
+	cached, isCached := s.Cache.GetFromMemory(request.Hash, scope)
 	if !isCached || !cached.Answers(request) {
-		if answer, isStored := s.client.cutter.readFromStore(request); isStored {
+		if answer, isStored := s.client.cutter.readFromStore(request, scope); isStored {
 			return answer, true
 		}
-		if cached, isCached = s.Cache.Get(request); !isCached {
+		if cached, isCached = s.Cache.GetForPeer(request, scope); !isCached {
 			return blockslice.Slice{}, false
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -25,12 +26,18 @@ type load struct {
 	result                blockslice.Slice // valid once done is closed
 	token                 purgefence.Token // of the source of result
 	err                   error
+	// scopes are those of the readers, for whose duration result is valid. loadTable.mu guards them while it has the load.
+	scopes []*blockbuffer.Scope
 
 	need swarm.Need // owned by the swarmDriver's goroutine
 }
 
 func newLoad(request blockslice.Request, isScan bool) *load {
-	return &load{Request: request, isScan: isScan, done: make(chan struct{})}
+	l := &load{Request: request, isScan: isScan, done: make(chan struct{})}
+	if isScan {
+		l.scopes = []*blockbuffer.Scope{nil}
+	}
+	return l
 }
 
 // claimLoads returns those of loads that had no owner. The caller must finish them.
@@ -45,9 +52,25 @@ type loadTable struct {
 }
 
 // joinLoads returns loads that together answer request. It creates one for the leaves that none is loading.
+// The caller must not use their results.
 func (t *loadTable) joinLoads(request blockslice.Request) []*load {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.joinLoadsLocked(request)
+}
+
+// joinLoadsAsReader is joinLoads with results that are valid for the duration of scope.
+func (t *loadTable) joinLoadsAsReader(request blockslice.Request, scope *blockbuffer.Scope) []*load {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	loads := t.joinLoadsLocked(request)
+	for _, l := range loads {
+		l.scopes = append(l.scopes, scope)
+	}
+	return loads
+}
+
+func (t *loadTable) joinLoadsLocked(request blockslice.Request) []*load {
 	loads, remainder, isCovered := t.findLoadsLocked(request)
 	if isCovered {
 		return loads
@@ -90,7 +113,7 @@ func (t *loadTable) removeLoad(l *load) {
 	}
 }
 
-// finishLoad sets the result of l, unless it has one.
+// finishLoad sets the result of l, unless it has one. The caller has a reference to the Buffer of result.
 func (c *Client) finishLoad(l *load, result blockslice.Slice, token purgefence.Token, err error) {
 	if l.isFinished.Swap(true) {
 		return
@@ -100,6 +123,10 @@ func (c *Client) finishLoad(l *load, result blockslice.Slice, token purgefence.T
 		c.swarm.recordResult(l)
 		c.loads.removeLoad(l)
 	}
+	for _, scope := range l.scopes {
+		scope.Retain(result.Buffer)
+	}
+	l.scopes = nil
 	close(l.done)
 }
 

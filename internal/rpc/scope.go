@@ -1,0 +1,48 @@
+package rpc
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/blockbuffer"
+)
+
+// ResponseScope is the memory of the response to one call of a Bulk method.
+type ResponseScope struct {
+	blockbuffer.Scope
+	buffer *blockbuffer.Buffer
+}
+
+// GetBuffer returns the Buffer that the response's bytes and string fields alias. It is nil unless that is pooled.
+func (s *ResponseScope) GetBuffer() *blockbuffer.Buffer {
+	if s == nil {
+		return nil
+	}
+	return s.buffer
+}
+
+type (
+	responseScopeKey struct{}
+	handlerScopeKey  struct{}
+)
+
+// WithResponseScope returns a context for one call of a Bulk method, whose response is valid until scope is closed.
+// With a nil scope it is valid forever.
+func WithResponseScope(ctx context.Context, scope *ResponseScope) context.Context {
+	return context.WithValue(ctx, responseScopeKey{}, scope)
+}
+
+// getResponseScope returns nil if the response must be valid forever.
+func getResponseScope(ctx context.Context, method *Method) *ResponseScope {
+	if !method.Bulk {
+		return nil
+	}
+	scope, _ := ctx.Value(responseScopeKey{}).(*ResponseScope)
+	return scope
+}
+
+// GetHandlerScope returns a scope that ends once the transport has encoded the response of the Bulk handler that has ctx.
+// It is nil if the transport has none.
+func GetHandlerScope(ctx context.Context) *blockbuffer.Scope {
+	scope, _ := ctx.Value(handlerScopeKey{}).(*blockbuffer.Scope)
+	return scope
+}
