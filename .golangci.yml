@@ -17,7 +17,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -49,6 +49,7 @@ linters:
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/ring
@@ -144,6 +145,7 @@ linters:
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/keeper/journal
             - github.com/pumalo/pumalo/internal/location
@@ -225,6 +227,7 @@ linters:
           allow:
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/profile
@@ -254,6 +257,7 @@ linters:
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/pointer
@@ -272,6 +276,7 @@ linters:
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/mount
             - github.com/pumalo/pumalo/internal/namespace

@@ -104,7 +104,7 @@ func (t *inodeTable) listEntriesForPartialCheck(directory *inode, known tree.Nod
 	t.Lock()
 	defer t.Unlock()
 	cache := &directory.State.entryCache
-	cache.changeCount++
+	cache.changeCount.Add(1)
 	unchecked = t.listUncheckedEntriesLocked(directory, known.Pointer.Version)
 	return slices.Collect(maps.Keys(cache.entries)), unchecked
 }

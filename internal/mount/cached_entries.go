@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"maps"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -60,21 +61,29 @@ type entryCache struct {
 	entries map[string]*cachedEntry
 	// checkedVersion is the version that the last GETATTR found, and changeCount is how often that has changed.
 	checkedVersion id.Version
-	changeCount    uint64
+	changeCount    atomic.Uint64 // may be read without the lock
 }
 
 // beginWalkStep notes a thread's request on directory, and returns the changeCount that cacheEntry expects.
 func (t *inodeTable) beginWalkStep(directory *inode, threadID uint32) (changeCount uint64) {
-	t.Lock()
-	defer t.Unlock()
-	t.confirmReplyLocked(threadID)
-	return directory.State.entryCache.changeCount
+	if t.getPendingReplyCount(threadID).Load() != 0 {
+		t.Lock()
+		defer t.Unlock()
+		t.confirmReplyLocked(threadID)
+	}
+	return directory.State.entryCache.changeCount.Load()
+}
+
+// getPendingReplyCount returns a count that is zero only if the thread has no pending reply.
+func (t *inodeTable) getPendingReplyCount(threadID uint32) *atomic.Int32 {
+	return &t.pendingReplyCounts[threadID%uint32(len(t.pendingReplyCounts))]
 }
 
 // confirmReplyLocked records that the timeout of the thread's pending reply has started, if it has one.
 func (t *inodeTable) confirmReplyLocked(threadID uint32) {
 	if reply, isPending := t.pendingReplies[threadID]; isPending {
 		delete(t.pendingReplies, threadID)
+		t.getPendingReplyCount(threadID).Add(-1)
 		if expiryTime := time.Now().Add(reply.timeout + maxTimeoutRounding); expiryTime.After(reply.entry.expiryTime) {
 			reply.entry.expiryTime = expiryTime
 		}
@@ -111,7 +120,7 @@ func (t *inodeTable) cacheEntry(entry dentry, identity id.Identity, parentVersio
 	t.Lock()
 	defer t.Unlock()
 	cache := &entry.Parent.State.entryCache
-	if cache.changeCount != changeCount || threadID == 0 {
+	if cache.changeCount.Load() != changeCount || threadID == 0 {
 		return false
 	}
 	cached := cache.entries[entry.Name]
@@ -120,6 +129,9 @@ func (t *inodeTable) cacheEntry(entry dentry, identity id.Identity, parentVersio
 		cache.set(entry.Name, cached)
 	}
 	cached.parentVersion, cached.expiryTick, cached.staleAnswerCounts = parentVersion, t.clock.scheduleExpiry(), nil
+	if _, isPending := t.pendingReplies[threadID]; !isPending {
+		t.getPendingReplyCount(threadID).Add(1)
+	}
 	t.pendingReplies[threadID] = pendingReply{entry: cached, timeout: timeout, expiryTick: cached.expiryTick}
 	return true
 }
@@ -170,7 +182,7 @@ func (t *inodeTable) listUncheckedEntriesLocked(directory *inode, version id.Ver
 	cache, tick := &directory.State.entryCache, t.clock.getTick()
 	if cache.checkedVersion != version {
 		cache.checkedVersion = version
-		cache.changeCount++
+		cache.changeCount.Add(1)
 	}
 	for name, cached := range cache.entries {
 		if cached.expiryTick <= tick {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -25,8 +26,8 @@ const permissionCheckDuration = 10 * time.Second
 type sentPermissions struct {
 	mode  uint32 // zero before the first reply
 	owner fuse.Owner
-	// changeTime is when a reply last differed from the previous one.
-	changeTime time.Time
+	// changeTime is when a reply last differed from the previous one, or nil. It may be read without the lock.
+	changeTime atomic.Pointer[time.Time]
 }
 
 func (t *inodeTable) recordPermissions(directory *inode, attributes *fuse.Attr) {
@@ -34,22 +35,25 @@ func (t *inodeTable) recordPermissions(directory *inode, attributes *fuse.Attr) 
 	defer t.Unlock()
 	sent := &directory.State.sentPermissions
 	if sent.mode != 0 && (sent.mode != attributes.Mode || sent.owner != attributes.Owner) {
-		sent.changeTime = time.Now()
+		sent.changeTime.Store(new(time.Now()))
 	}
 	sent.mode, sent.owner = attributes.Mode, attributes.Owner
 }
 
-func (t *inodeTable) getPermissionChange(directory *inode) (changeTime time.Time, hasCachedEntries bool) {
+func (t *inodeTable) hasCachedEntries(directory *inode) bool {
 	t.Lock()
 	defer t.Unlock()
-	return directory.State.sentPermissions.changeTime, len(directory.State.entryCache.entries) > 0
+	return len(directory.State.entryCache.entries) > 0
 }
 
 // waitUntilSearchIsChecked delays the GETATTR of a caller whom directory has just shut out, until the kernel's entries in it
 // have expired. If the kernel discards the reply, the caller's walk then sends a LOOKUP.
 func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
-	changeTime, hasCachedEntries := r.fs.inodes.getPermissionChange(r.Inode)
-	if delay := time.Until(changeTime.Add(lease.MaxHold)); delay > 0 && hasCachedEntries && r.lacksSearchPermission(directory) && !goroutine.Sleep(r, delay) {
+	changeTime := r.Inode.State.sentPermissions.changeTime.Load()
+	if changeTime == nil {
+		return nil
+	}
+	if delay := time.Until(changeTime.Add(lease.MaxHold)); delay > 0 && r.fs.inodes.hasCachedEntries(r.Inode) && r.lacksSearchPermission(directory) && !goroutine.Sleep(r, delay) {
 		return r.Err()
 	}
 	return nil
@@ -57,7 +61,7 @@ func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
 
 // checkChangedSearchPermission follows a lookup in the request's directory. directory is zero if that has not read it.
 func (r *request) checkChangedSearchPermission(directory tree.Node) error {
-	if changeTime, _ := r.fs.inodes.getPermissionChange(r.Inode); r.Caller.Uid == 0 || time.Since(changeTime) > permissionCheckDuration {
+	if changeTime := r.Inode.State.sentPermissions.changeTime.Load(); changeTime == nil || r.Caller.Uid == 0 || time.Since(*changeTime) > permissionCheckDuration {
 		return nil
 	}
 	if !directory.Exists() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,9 +29,9 @@ type fileSystem struct {
 
 	inodes      inodeTable
 	changes     changeTable
-	lastLookups *otter.Cache[uint32, *foundEntry] // by thread ID
-	failedMoves *otter.Cache[uint32, failedMove]  // by thread ID
-	renameMoves *otter.Cache[uint32, *inode]      // by thread ID, the directory that a rename has tried to move
+	lastLookups *otter.Cache[uint32, *atomic.Pointer[foundEntry]] // by thread ID
+	failedMoves *otter.Cache[uint32, failedMove]                  // by thread ID
+	renameMoves *otter.Cache[uint32, *inode]                      // by thread ID, the directory that a rename has tried to move
 	openFiles   *openfile.Table
 
 	threadMounts     *otter.Cache[uint32, *threadMounts] // by thread ID
@@ -57,7 +58,7 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 		LiveConfig:         liveConfig,
 		failedMoves:        otter.Must(&otter.Options[uint32, failedMove]{MaximumSize: treefs.MaxCachedThreads}),
 		renameMoves:        otter.Must(&otter.Options[uint32, *inode]{MaximumSize: treefs.MaxCachedThreads}),
-		lastLookups:        otter.Must(&otter.Options[uint32, *foundEntry]{MaximumSize: treefs.MaxCachedThreads}),
+		lastLookups:        otter.Must(&otter.Options[uint32, *atomic.Pointer[foundEntry]]{MaximumSize: treefs.MaxCachedThreads}),
 		threadMounts:       otter.Must(&otter.Options[uint32, *threadMounts]{MaximumSize: treefs.MaxCachedThreads}),
 		symlinkFollowers:   new(symlinkFollowers),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),

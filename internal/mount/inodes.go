@@ -54,6 +54,9 @@ type inodeTable struct {
 	pendingReplies map[uint32]pendingReply
 	fileLookups    fileLookups
 	pruneQueues    pruneQueues
+
+	// pendingReplyCounts counts pendingReplies by the remainder of the thread ID, so that most requests need no lock to find none.
+	pendingReplyCounts [1024]atomic.Int32
 }
 
 func (t *inodeTable) initialize(root *inode) {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"path"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,9 +25,16 @@ type foundEntry struct {
 // needsOwnInode reports whether the lookup of entry, which has found child, may be the second of such a rename.
 func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 	fs, threadID := r.fs, r.Caller.Pid
-	previous, _ := fs.lastLookups.GetIfPresent(threadID)
+	lastLookup, isKnownThread := fs.lastLookups.GetIfPresent(threadID)
+	if !isKnownThread { // Each Set starts a goroutine for the cache's maintenance, so only a thread's first lookup makes one.
+		lastLookup = new(atomic.Pointer[foundEntry])
+		fs.lastLookups.Set(threadID, lastLookup)
+	}
+	previous := lastLookup.Load()
 	if previous == nil || previous.identity != child.Identity || previous.dentry == entry {
-		previous = fs.inodes.findCachedSibling(entry, child.Identity)
+		if previous = nil; child.IsDirectory() {
+			previous = fs.inodes.findCachedSibling(entry, child.Identity)
+		}
 	}
 	isRename, isKnown, isMoved := false, true, false
 	if previous != nil {
@@ -48,7 +56,7 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 		previous.staleAnswerCount++
 		return false, syscall.ESTALE
 	}
-	fs.lastLookups.Set(threadID, &foundEntry{dentry: entry, identity: child.Identity})
+	lastLookup.Store(&foundEntry{dentry: entry, identity: child.Identity})
 	return false, nil
 }
 

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/ring/lease"
@@ -30,6 +31,19 @@ type runningClock struct {
 	tickBootTime time.Duration
 	// pauseExpiryTick is when the entries that were cached before the last pause have expired.
 	pauseExpiryTick uint64
+	// pauseBootTime is the boot time after which wasPaused is true, or zero for never. It changes under mu.
+	pauseBootTime atomic.Int64
+}
+
+func (c *runningClock) updatePauseTimeLocked() {
+	switch {
+	case c.tick < c.pauseExpiryTick:
+		c.pauseBootTime.Store(-1)
+	case c.tick < c.stopTick:
+		c.pauseBootTime.Store(int64(c.tickBootTime + maxTickDuration))
+	default:
+		c.pauseBootTime.Store(0)
+	}
 }
 
 // scheduleExpiry returns the tick from which an entry that is cached now can no longer be in use.
@@ -41,6 +55,7 @@ func (c *runningClock) scheduleExpiry() uint64 {
 		time.AfterFunc(tickInterval, c.advance)
 	}
 	c.stopTick = c.tick + entryLifetimeTicks
+	c.updatePauseTimeLocked()
 	return c.stopTick
 }
 
@@ -56,6 +71,7 @@ func (c *runningClock) advance() {
 	if c.tick++; c.tick < c.stopTick {
 		time.AfterFunc(tickInterval, c.advance)
 	}
+	c.updatePauseTimeLocked()
 }
 
 func (c *runningClock) getTick() uint64 {
@@ -66,7 +82,6 @@ func (c *runningClock) getTick() uint64 {
 
 // wasPaused reports whether an entry that was cached before a pause or suspend can still be in use.
 func (c *runningClock) wasPaused() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.tick < c.pauseExpiryTick || c.tick < c.stopTick && lease.ReadBootTime()-c.tickBootTime > maxTickDuration
+	pauseBootTime := time.Duration(c.pauseBootTime.Load())
+	return pauseBootTime != 0 && lease.ReadBootTime() > pauseBootTime
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/spinmutex"
 )
 
 // OpenVersion is a version that is in use on this workstation.
@@ -33,7 +33,7 @@ func (n *Namespace) PinPastVersion(pinned id.Version) (release func()) {
 }
 
 type openVersionTable struct {
-	mu       sync.Mutex
+	mu       spinmutex.Mutex
 	versions map[*OpenVersion]bool
 	// isMaintained reports that maintainPins is running.
 	isMaintained bool

@@ -27,6 +27,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/spinmutex"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -132,7 +133,7 @@ type Table struct {
 	removalMu sync.RWMutex
 	unlisted  conflictQueue
 
-	mu         sync.Mutex
+	mu         spinmutex.Mutex
 	lastFileID uint64
 	groups     map[id.Identity]*fileGroup
 	// retries has, for each thread, the open that it was told to repeat.

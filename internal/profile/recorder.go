@@ -2,12 +2,12 @@ package profile
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/readahead"
+	"github.com/pumalo/pumalo/internal/spinmutex"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -52,7 +52,7 @@ type Recorder struct {
 	RecorderConfig
 	service *Service
 
-	mu sync.Mutex
+	mu spinmutex.Mutex
 	// traces is nil while no sweep is running.
 	traces map[uint32]*trace
 	// files has the latest access of each file, to which its reads belong.

@@ -29,8 +29,9 @@ func (s *Snapshot) addPartialRead(directory Node, names []string) *pointer.Parti
 	position := s.findPosition(directory.Identity)
 	read := s.findPartialRead(position)
 	if read == nil {
-		s.partialReads = append(s.partialReads, pointer.PartialRead{Position: position, Known: s.pointers[position]})
-		read = &s.partialReads[len(s.partialReads)-1]
+		s.partialReads = slices.Grow(s.partialReads, 1)[:len(s.partialReads)+1]
+		read = &s.partialReads[len(s.partialReads)-1] // Its slices are those of an earlier use of the pooled snapshot.
+		*read = pointer.PartialRead{Position: position, Known: s.pointers[position], Classes: read.Classes[:0], Names: read.Names[:0]}
 	}
 	for _, name := range names {
 		read.Classes = append(read.Classes, pointer.GetNameClass(name))

@@ -13,11 +13,12 @@ import (
 	"math/bits"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/spinmutex"
 )
 
 // FormatVersion changes when a build cannot resume the journals of another. A field at the end of a record needs no change.
@@ -98,7 +99,7 @@ type Record struct{ chunk *chunk }
 type Journal struct {
 	File *os.File
 
-	mu sync.Mutex
+	mu spinmutex.Mutex
 	// memory is nil after Close.
 	memory       []byte
 	end          int

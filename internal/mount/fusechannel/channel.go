@@ -29,6 +29,7 @@ const MaxTransferBytes = 1 << 20
 // Channel is the kernel connection of one mount.
 type Channel struct {
 	options      fuse.MountOptions
+	fileSystem   fuse.RawFileSystem
 	protocol     *fuse.ProtocolServer
 	capabilities atomic.Uint64
 
@@ -43,6 +44,8 @@ type Channel struct {
 
 	readerMutex sync.Mutex // A new reader is added to both counts under it.
 	readerCount int
+	// directCalls has that of each running reader. readerMutex guards it.
+	directCalls map[*directCall]struct{}
 	// availableCount is the number of readers that are outside a handler.
 	availableCount atomic.Int32
 	// largeReadCount is the number of running handlers of READs of at least maxInlineReadBytes.
@@ -67,7 +70,7 @@ type Channel struct {
 // mounting, not the protocol, it uses Name, FsName, AllowOther and Options.
 func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
 	options.MaxWrite, options.Logger = MaxTransferBytes, cmp.Or(options.Logger, log.Default())
-	c := &Channel{options: options, device: -1, stopped: make(chan struct{})}
+	c := &Channel{options: options, fileSystem: fileSystem, directCalls: map[*directCall]struct{}{}, device: -1, stopped: make(chan struct{})}
 	c.protocol = fuse.NewProtocolServer(adapter{fileSystem, c}, &options)
 	return c
 }

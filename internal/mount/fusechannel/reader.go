@@ -54,6 +54,7 @@ type reader struct {
 	lastThreadID    uint32
 	backlogCount    int
 	pin             corePin
+	directCall      directCall
 }
 
 var idleReaders = sync.Pool{New: func() any { return new(reader) }}
@@ -98,6 +99,9 @@ func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 	r := idleReaders.Get().(*reader)
 	slot.Data = slot.Data[:smallMessageBytes]
 	r.Channel, r.slot, r.backlogCount, r.lastOpcode = c, slot, 0, opcodeNone
+	c.readerMutex.Lock()
+	c.directCalls[&r.directCall] = struct{}{}
+	c.readerMutex.Unlock()
 	if inherited != nil {
 		r.dispatchRequest(inherited)
 	}
@@ -106,9 +110,10 @@ func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 	}
 	r.pin.release()
 	r.Channel, r.slot = nil, journal.Buffer{}
-	idleReaders.Put(r)
+	defer idleReaders.Put(r)
 
 	c.readerMutex.Lock()
+	delete(c.directCalls, &r.directCall)
 	c.readerCount--
 	c.freeSlots = append(c.freeSlots, slot)
 	isLast := c.readerCount == 0
@@ -206,7 +211,7 @@ func (r *reader) isBacklogged(threadID uint32) bool {
 func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 	length, status := 0, r.findRefusal(header)
 	if status.Ok() {
-		length, status = r.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+		length, status = r.handleRequest(header, request, reply)
 	}
 	switch {
 	case !status.Ok():

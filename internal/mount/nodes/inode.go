@@ -5,6 +5,7 @@ package nodes
 import (
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -41,6 +42,7 @@ type Inode[State any] struct {
 	View     PastView // of a PastDirectory or TimeLink
 	Past     PastName // of a PastDirectory or PastFile
 	State    State
+	path     atomic.Pointer[cachedPath] // changes under the table's lock
 
 	// The table's lock guards these.
 	lookupCount uint64
@@ -106,6 +108,7 @@ func (e Entry[State]) LinkLocked(child *Inode[State]) {
 }
 
 func (e Entry[State]) linkLocked(child *Inode[State]) {
+	child.invalidatePathsLocked()
 	if e.Parent.children == nil {
 		e.Parent.children = make(map[string][]*Inode[State])
 	}
@@ -115,6 +118,7 @@ func (e Entry[State]) linkLocked(child *Inode[State]) {
 
 // UnlinkLocked removes the entry from the names of child, if it is one.
 func (e Entry[State]) UnlinkLocked(child *Inode[State]) {
+	child.invalidatePathsLocked()
 	child.entries = deleteValue(child.entries, e)
 	if remaining := deleteValue(e.Parent.children[e.Name], child); len(remaining) > 0 {
 		e.Parent.children[e.Name] = remaining

@@ -1,21 +1,23 @@
 package nodes
 
 import (
-	"cmp"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/keeper/journal"
+	"github.com/pumalo/pumalo/internal/spinmutex"
 )
 
 // Table has every inode that the kernel knows. Its lock also guards the parts of an inode's State that say so, and the
 // methods whose names end in Locked need it.
 type Table[State any] struct {
-	sync.Mutex
+	spinmutex.Mutex
 	journal   *journal.Journal // nil without a keeper
 	lastID    uint64
 	byID      shardedMap[Inode[State]] // changes under the lock
 	pastFiles map[pastFileKey]*Inode[State]
+	// arePathsOutdated is the isOutdated of the newest cachedPath.
+	arePathsOutdated *atomic.Bool
 }
 
 // Initialize gives root the node ID fuse.FUSE_ROOT_ID.
@@ -127,21 +129,4 @@ func (t *Table[State]) ListEntries(child *Inode[State]) []Entry[State] {
 	t.Lock()
 	defer t.Unlock()
 	return slices.Clone(child.entries)
-}
-
-// GetPath returns the path from the tree's root by which child was found last.
-func (t *Table[State]) GetPath(child *Inode[State]) string { return t.GetEntryPath(t.GetEntry(child)) }
-
-// GetEntryPath allocates only its result, because every lookup calls it.
-func (t *Table[State]) GetEntryPath(entry Entry[State]) string {
-	t.Lock()
-	defer t.Unlock()
-	names, path := make([]string, 0, 16), make([]byte, 0, 256)
-	for ; entry.Parent != nil && len(names) < MaxDepth; entry = entry.Parent.GetEntryLocked() {
-		names = append(names, entry.Name)
-	}
-	for _, name := range slices.Backward(names) {
-		path = append(append(path, '/'), name...)
-	}
-	return cmp.Or(string(path), "/")
 }

@@ -40,6 +40,7 @@ type Request[State any] struct {
 	OutagePolicy pointer.OutagePolicy
 	// IsDetached is set once the kernel no longer waits for the request.
 	IsDetached atomic.Bool
+	thread     atomic.Pointer[Thread] // nil before the first GetThread
 
 	mu            sync.Mutex
 	waiting       context.Context
@@ -136,6 +137,13 @@ type Thread struct {
 
 // GetThread describes the caller.
 func (r *Request[State]) GetThread() *Thread {
+	if r.thread.Load() == nil {
+		r.thread.Store(r.loadThread())
+	}
+	return r.thread.Load()
+}
+
+func (r *Request[State]) loadThread() *Thread {
 	fs := r.fs
 	if known, isCached := fs.threads.GetIfPresent(r.Caller); isCached && time.Since(known.readTime) < ThreadLifetime {
 		return known

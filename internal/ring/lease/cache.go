@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -14,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/spinmutex"
 )
 
 const (
@@ -33,7 +33,7 @@ type Cache struct {
 	// read makes a linearizable read, which passes through BeginRead and EndRead.
 	read func(identities []id.Identity)
 
-	mutex sync.Mutex
+	mutex spinmutex.Mutex
 	// token names this holder to the leader. Replacing it abandons every lease, granted or in flight.
 	token         uint64
 	grantor       grantor // of the session
@@ -94,9 +94,10 @@ func (c *Cache) Get(identities []id.Identity, partialReads []pointer.PartialRead
 		return nil
 	}
 	pointers := make([]pointer.Pointer, len(identities))
+	// The clock is a system call, which stays outside the mutex. If the lease expires before that is locked, it still covers now.
+	now := c.clock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := c.clock()
 	if now >= c.expiry {
 		return nil
 	}
@@ -111,7 +112,7 @@ func (c *Cache) Get(identities []id.Identity, partialReads []pointer.PartialRead
 		}
 		pointers[index] = partialReads[position].Known
 	}
-	if c.lastUse = now; c.expiry-now < renewalMargin && !c.isRenewing {
+	if c.lastUse = max(c.lastUse, now); c.expiry-now < renewalMargin && !c.isRenewing {
 		c.isRenewing = true
 		go c.renew(c.takeUsedDirectoriesLocked())
 	}

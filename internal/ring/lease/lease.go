@@ -11,6 +11,7 @@ package lease
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,8 +33,9 @@ func ReadWallTime() time.Duration { return time.Duration(time.Now().UnixNano()) 
 // ReadBootTime is the Clock of a real machine.
 func ReadBootTime() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err)
+	// The call cannot block, so it bypasses Go's scheduler.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
+		panic(errno)
 	}
 	return time.Duration(now.Nano())
 }
