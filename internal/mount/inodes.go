@@ -37,6 +37,8 @@ type inodeState struct {
 	wasOpened atomic.Bool
 	// lastAttributes are those that the kernel got last for a current directory.
 	lastAttributes atomic.Pointer[fuse.Attr]
+	// statahead is that of the open handle which has listed a large current directory last, or nil.
+	statahead atomic.Pointer[statahead]
 }
 
 // inodeTable has every inode that the kernel knows.

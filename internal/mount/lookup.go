@@ -75,6 +75,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		}
 		return errkind.NotFound
 	}
+	r.preloadNextEntries(child.Identity)
 	if needsOwnInode, err := r.needsOwnInode(entry, child); err != nil {
 		return err
 	} else if needsOwnInode {

@@ -21,6 +21,7 @@ type directoryHandle struct {
 	deferredEntries []version.Entry
 	// snapshotNames are the entries of .pumalo/at.
 	snapshotNames []string
+	statahead     statahead
 }
 
 // OpenDir implements fuse.RawFileSystem.
@@ -54,6 +55,9 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	if handle := fs.directories.Remove(input.Fh); handle != nil { // An earlier process may have released it.
 		fs.ReleaseListing(&handle.Listing)
+		if directory := fs.inodes.Get(input.NodeId); directory != nil {
+			directory.State.statahead.CompareAndSwap(&handle.statahead, nil)
+		}
 	}
 }
 
@@ -106,6 +110,7 @@ func (r *request) loadPage(handle *directoryHandle, after string) (page []treefs
 		if err != nil {
 			return nil, tree.ClassifyBlockError(err)
 		}
+		r.recordListedPage(handle, entries)
 		entries = handle.addDeferredEntries(entries, after)
 		page = make([]treefs.ListedEntry, len(entries))
 		for index, entry := range entries {
