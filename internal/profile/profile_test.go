@@ -304,3 +304,33 @@ func TestProcessThatGoesOnToUseOccasionalNamesReportsItsLoad(t *testing.T) {
 		require.True(t, f.recorders[1].IsEstablished("/shot"))
 	})
 }
+
+func TestLoadsOfOneProcessGetSeparateProfiles(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		var shots [][]string
+		for index := range 6 {
+			shots = append(shots, f.createFiles(fmt.Sprint("shot", index), shotFileCount/2))
+		}
+		for _, paths := range shots {
+			f.load(1, paths, 0)
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(reportDelay)
+		for index, paths := range shots {
+			f.runTask(2+index, paths)
+			f.requirePrefetchedFiles(2+index, paths)
+		}
+	})
+}
+
+func TestOccasionalFilesBeforeALoadLeaveItItsProfile(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		paths, occasional := f.createFiles("shot", shotFileCount), f.createFiles("saves", 200)
+		f.runTask(1, paths)
+		for index := range 20 { // Each is in another directory.
+			f.load(2, occasional[10*index:][:1], time.Second)
+		}
+		f.runTask(2, paths)
+		f.requirePrefetchedFiles(2, paths)
+	})
+}

@@ -15,19 +15,23 @@ import (
 // directories that a process enters, and records under the deepest directory that has most of the recent files.
 
 const (
-	// traceIdleTimeout ends a trace that has had no new name for this long. One with a session needs minActiveNameCount,
-	// so that a process which goes on to use an occasional file still reports its load.
+	// traceIdleTimeout ends a trace that has had fewer than minActiveNameCount new names for this long. So a process which
+	// goes on to use an occasional file still reports its load, and those files are no part of the next.
 	traceIdleTimeout   = 1500 * time.Millisecond
 	minActiveNameCount = 8
 	sweepInterval      = 250 * time.Millisecond
 	maxTraceCount      = 256
+	// A burst of accesses ends after burstGap without a new name or a read. If a later one starts a session, it is another load.
+	burstGap = 250 * time.Millisecond
 
 	// A directory is chosen once it has three quarters of the last anchorWindow files, and half of those were not predicted.
 	anchorWindow   = 48
 	anchorInterval = 8
-	maxSessions    = 4
-	// queriesPerSession bounds the directories for which a trace asks, at first and after each new session.
-	queriesPerSession = 12
+	// Those files must be of one burst, unless the trace has no session after maxUnanchoredFileCount.
+	maxUnanchoredFileCount = 4 * anchorWindow
+	maxSessions            = 4
+	// queriesPerSession bounds the directories for which a trace asks, in each burst and after each new session.
+	queriesPerSession = 16
 
 	// A task is a scan while it has read nothing, or has looked up minScannedFileCount files larger than maxHeaderBytes, and read beyond that in none.
 	minScannedFileCount = 4
@@ -74,6 +78,9 @@ type trace struct {
 	isEnded      bool
 	// activeAccessCount is the number of accesses when they last moved lastNewTime.
 	activeAccessCount int
+	// The last burst has had an access at burstTime. It begins at these indexes of accesses and files.
+	burstTime                  time.Time
+	burstIndex, burstFileIndex int
 	// writtenDirectories have files that the task has opened for writing.
 	writtenDirectories map[string]bool
 	// largeFileCount files are larger than maxHeaderBytes.
@@ -95,6 +102,34 @@ func (t *trace) isOutput(access *tracedAccess) bool {
 		directory = access.Path
 	}
 	return t.writtenDirectories[directory] && access.readBytes == 0
+}
+
+// extendBurst records a new name or a read.
+func (t *trace) extendBurst(now time.Time) {
+	if now.Sub(t.burstTime) >= burstGap {
+		t.burstIndex, t.burstFileIndex, t.queryBudget = len(t.accesses), len(t.files), queriesPerSession
+		for _, s := range t.sessions {
+			s.liveEndIndex = min(s.liveEndIndex, t.burstIndex)
+		}
+	}
+	t.burstTime = now
+}
+
+// listAnchorWindow returns the last anchorWindow files that are no output, or nil if there are too few.
+func (t *trace) listAnchorWindow() (window []*tracedAccess) {
+	firstIndex := max(t.burstFileIndex, len(t.files)-2*anchorWindow)
+	if len(t.sessions) == 0 && len(t.files) >= maxUnanchoredFileCount {
+		firstIndex = len(t.files) - 2*anchorWindow
+	}
+	for _, access := range slices.Backward(t.files[firstIndex:]) {
+		if t.isOutput(access) {
+			continue
+		}
+		if window = append(window, access); len(window) == anchorWindow {
+			return window
+		}
+	}
+	return nil
 }
 
 // prediction is a name that the profile of a session lists.
@@ -130,7 +165,8 @@ func (r *Recorder) RecordLookup(taskID, groupID uint32, path string, node tree.N
 		t.lastNewTime = time.Now()
 		return
 	}
-	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}, trace: t}
+	access, now := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}, trace: t}, time.Now()
+	t.extendBurst(now)
 	if predictor := t.predictions[path].session; predictor != nil {
 		access.wasPredicted = true
 		predictor.recordHitLocked()
@@ -145,8 +181,8 @@ func (r *Recorder) RecordLookup(taskID, groupID uint32, path string, node tree.N
 		directory = path
 	}
 	r.enterDirectoryLocked(t, directory)
-	if t.accesses, t.byPath[path] = append(t.accesses, access), access; len(t.sessions) == 0 || len(t.accesses) >= t.activeAccessCount+minActiveNameCount {
-		t.lastNewTime, t.activeAccessCount = time.Now(), len(t.accesses)
+	if t.accesses, t.byPath[path] = append(t.accesses, access), access; len(t.accesses) >= t.activeAccessCount+minActiveNameCount {
+		t.lastNewTime, t.activeAccessCount = now, len(t.accesses)
 	}
 	if !node.Exists() {
 		return
@@ -170,10 +206,11 @@ func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
 	if access == nil || offset >= maxOffset {
 		return
 	}
-	t := access.trace
+	t, now := access.trace, time.Now()
+	t.extendBurst(now)
 	t.hasRead, t.hasReadPastHeader = true, t.hasReadPastHeader || offset+length > maxHeaderBytes
 	if access.readBytes += max(min(length, access.size-offset), 0); access.size > minWholeFileSize {
-		t.lastNewTime = time.Now() // A large file may take longer than traceIdleTimeout.
+		t.lastNewTime = now // A large file may take longer than traceIdleTimeout.
 	}
 	if access.IsWhole {
 		return
@@ -205,7 +242,7 @@ func (r *Recorder) findTraceLocked(taskID, groupID uint32) *trace {
 		}
 		t = &trace{
 			groupID: groupID, byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{},
-			writtenDirectories: map[string]bool{}, queryBudget: queriesPerSession, hasRead: r.GetIndex != nil,
+			writtenDirectories: map[string]bool{}, lastNewTime: time.Now(), hasRead: r.GetIndex != nil,
 		}
 		r.traces[taskID] = t
 	}
@@ -250,13 +287,13 @@ func (r *Recorder) queryProfile(t *trace, directory string) {
 
 func (r *Recorder) chooseAnchorLocked(t *trace) {
 	counts, predictedCount := map[string]int{}, 0
-	window := t.files[len(t.files)-anchorWindow:]
+	window := t.listAnchorWindow()
 	for _, access := range window {
 		if access.wasPredicted {
 			predictedCount++
 		}
 	}
-	if 2*predictedCount > anchorWindow || t.isOutput(window[0]) || len(t.sessions) >= maxSessions {
+	if window == nil || 2*predictedCount > anchorWindow {
 		return
 	}
 	anchor := ""
@@ -302,6 +339,6 @@ func (r *Recorder) endTraceLocked(taskID uint32) {
 		}
 	}
 	for _, s := range t.sessions {
-		s.progress.Notify()
+		s.endLocked(len(t.accesses))
 	}
 }

@@ -2,6 +2,7 @@ package profile
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,12 +47,14 @@ type session struct {
 	cursor
 	// firstIndex is that of the first access that belongs to the profile.
 	firstIndex int
-	// progress is notified when the window moves and when the trace ends.
+	// progress is notified when the window moves and when the session ends.
 	progress goroutine.Signal
 
 	// These are guarded by Recorder.mu.
 	isEstablished bool
 	hitCount      int
+	// The profile has the accesses before endIndex. Only those before liveEndIndex, its first burst, are shared while it runs.
+	endIndex, liveEndIndex int
 	// frontier has the first paths beyond the window.
 	frontier []string
 
@@ -67,15 +70,31 @@ type session struct {
 	readerCount, leaderAccessCount int
 }
 
-// addSessionLocked returns nil if the trace has no room for the session, or has it already.
+// addSessionLocked returns nil if the trace has no room for the session, or has it already. If the last burst has entered
+// its directory, it ends the sessions of earlier ones.
 func (r *Recorder) addSessionLocked(t *trace, at cursor) *session {
-	if t.isEnded || len(t.sessions) >= maxSessions || slices.ContainsFunc(t.sessions, func(s *session) bool { return s.directory == at.directory }) {
+	if t.isEnded || slices.ContainsFunc(t.sessions, func(s *session) bool { return s.directory == at.directory }) {
+		return nil
+	}
+	t.sessions = slices.DeleteFunc(t.sessions, func(s *session) bool {
+		isEarlierLoad := s.firstIndex < t.burstIndex && t.burstIndex <= t.firstIndexes[at.directory] && !isWithin(at.directory, s.directory)
+		if isEarlierLoad {
+			s.endLocked(t.burstIndex)
+		}
+		return isEarlierLoad
+	})
+	if len(t.sessions) >= maxSessions {
 		return nil
 	}
 	s := &session{recorder: r, trace: t, cursor: at, firstIndex: t.firstIndexes[at.directory], progress: goroutine.NewSignal(), sentChangeCounts: map[*tracedAccess]int{}}
-	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher(t.groupID)
+	s.firstUnconfirmedIndex, s.prefetcher, s.endIndex, s.liveEndIndex = s.firstIndex, r.newPrefetcher(t.groupID), math.MaxInt, math.MaxInt
 	t.sessions, t.queryBudget = append(t.sessions, s), queriesPerSession
 	return s
+}
+
+func (s *session) endLocked(endIndex int) {
+	s.endIndex = endIndex
+	s.progress.Notify()
 }
 
 func (s *session) recordHitLocked() {
@@ -84,7 +103,7 @@ func (s *session) recordHitLocked() {
 	}
 }
 
-// run follows the profile from its page offered until the trace ends, and then reports.
+// run follows the profile from its page offered until the session ends, and then reports.
 func (s *session) run(offered page) {
 	r, service, startTime := s.recorder, s.recorder.service, time.Now()
 	for service.lifetime.Err() == nil {
@@ -104,7 +123,7 @@ func (s *session) run(offered page) {
 		}
 		r.mu.Lock()
 		s.isEstablished = offered.isEstablished
-		admitted, isEnded := s.admitLocked(room), s.trace.isEnded
+		admitted, isEnded := s.admitLocked(room), s.endIndex != math.MaxInt
 		lacksRoom := len(s.pending) > 0 && s.hasWindowLocked()
 		r.mu.Unlock()
 		if isEnded {
@@ -196,11 +215,15 @@ func (s *session) advanceWindowLocked() {
 	s.progress.Notify()
 }
 
+func (s *session) listLiveAccessesLocked() []*tracedAccess {
+	return s.trace.accesses[:min(len(s.trace.accesses), s.liveEndIndex)]
+}
+
 // isIdle reports whether the task has used no new name since the last exchange, so that it has nothing to give or gain.
 func (s *session) isIdle() bool {
 	s.recorder.mu.Lock()
 	defer s.recorder.mu.Unlock()
-	return s.exchangedCount == len(s.trace.accesses)
+	return s.exchangedCount == len(s.listLiveAccessesLocked())
 }
 
 // takeAdditions returns what the task has used since the last call that no profile had predicted, and its progress.
@@ -209,7 +232,7 @@ func (s *session) takeAdditions() (additions []Access, accessCount int) {
 	const reexaminedCount = 16
 	s.recorder.mu.Lock()
 	defer s.recorder.mu.Unlock()
-	accesses := s.trace.accesses
+	accesses := s.listLiveAccessesLocked()
 	if s.isEstablished || s.trace.isScan() || s.readerCount > maxLiveReaderCount {
 		s.exchangedCount = len(accesses)
 		return nil, 0
@@ -232,13 +255,13 @@ func (s *session) takeAdditions() (additions []Access, accessCount int) {
 	return additions, len(accesses) - s.firstIndex
 }
 
-// report sends the accesses of an ended trace, unless they are too few to be a load, are a scan's, or say nothing new.
+// report sends the accesses of an ended session, unless they are too few to be a load, are a scan's, or say nothing new.
 func (s *session) report() {
 	var accesses []Access
 	var readBytes int64
 	fileCount, unpredictedCount := 0, 0
 	s.recorder.mu.Lock()
-	for _, access := range s.trace.accesses[s.firstIndex:] {
+	for _, access := range s.trace.accesses[s.firstIndex:s.endIndex] {
 		if s.trace.isOutput(access) {
 			continue
 		}
