@@ -70,11 +70,11 @@ func findTaskWhen(ctx context.Context, table mounttable.Table, localPath string,
 	go func() { // A call into the mount blocks while its peer is paused.
 		var err error
 		if mount.IsTaskView {
-			index, err = readViewIndex(localPath)
+			index, err = readViewIndex(table, localPath)
 		} else {
 			resolvedPath = resolveSymlinks(localPath, followsSymlink())
 			if target, _, _ := table.FindMount(resolvedPath); target.IsTaskView {
-				index, err = readViewIndex(resolvedPath)
+				index, err = readViewIndex(table, resolvedPath)
 			}
 		}
 		result <- err
@@ -114,12 +114,15 @@ func resolveSymlinks(localPath string, followsLast bool) string {
 
 // readViewIndex returns the commit index of the view that has localPath, or else its nearest ancestor. It returns the
 // empty string if a symlink leads out of the view, such as into a --write directory.
-func readViewIndex(localPath string) (string, error) {
-	for buffer := make([]byte, len("18446744073709551615")); ; localPath = filepath.Dir(localPath) {
-		length, err := unix.Getxattr(localPath, mounttable.CommitIndexAttribute, buffer)
+func readViewIndex(table mounttable.Table, localPath string) (string, error) {
+	if mount, rest, _ := table.FindMount(localPath); mount.ViewID != "" && rest == "" {
+		return readIndexOfMounts(table, mount.ViewID)
+	}
+	for ; ; localPath = filepath.Dir(localPath) {
+		index, err := readIndexAttribute(localPath)
 		switch kind, _ := errors.AsType[unix.Errno](err); kind { //nolint:exhaustive // Any other error is a failure.
 		case 0:
-			return string(buffer[:length]), nil
+			return index, nil
 		case unix.ENODATA, unix.ENOTSUP:
 			return "", nil
 		case unix.ENOENT, unix.ENOTDIR, unix.EACCES, unix.ELOOP, unix.ENAMETOOLONG:
@@ -127,4 +130,22 @@ func readViewIndex(localPath string) (string, error) {
 			return "", err
 		}
 	}
+}
+
+// readIndexOfMounts tries each mount of a view, because only a directory has the attribute, and a bind mount may show a file.
+func readIndexOfMounts(table mounttable.Table, viewID string) (index string, err error) {
+	for mountPoint, mount := range table {
+		if mount.ViewID == viewID {
+			if index, err = readIndexAttribute(mountPoint); err == nil {
+				break
+			}
+		}
+	}
+	return index, err
+}
+
+func readIndexAttribute(localPath string) (string, error) {
+	buffer := make([]byte, len("18446744073709551615"))
+	length, err := unix.Getxattr(localPath, mounttable.CommitIndexAttribute, buffer)
+	return string(buffer[:max(length, 0)]), err
 }

@@ -26,6 +26,8 @@ const (
 	SocketVariable = "PUMALO_SOCKET"
 	// CommitIndexAttribute is the extended attribute in which a task's view or a pinned mount gives its commit index.
 	CommitIndexAttribute = "system.pumalo.commit_index"
+	// ViewDirectoryPrefix, followed by a number, is the root of a task's view in a file system that has several.
+	ViewDirectoryPrefix = "/.pumalo/view"
 	// maxSymlinkCount is Linux's limit on the symbolic links of one path.
 	maxSymlinkCount = 40
 )
@@ -57,6 +59,8 @@ type Entry struct {
 	TreePath   string // what the mount point shows, from the tree's root
 	// IsTaskView marks the read-only tree of a task of `pumalo run`.
 	IsTaskView bool
+	// ViewID is that of SplitViewRoot.
+	ViewID string
 	// IsForeign marks a mount of neither root nor the caller. Any user can give a FUSE mount any type and source.
 	IsForeign bool
 }
@@ -95,7 +99,10 @@ func (t Table) addChildren(children map[int][]*mountinfo.Info, parentID int) {
 	for _, mount := range children[parentID] {
 		maps.DeleteFunc(t, func(mountPoint string, _ Entry) bool { return strings.HasPrefix(mountPoint+"/", mount.Mountpoint+"/") })
 		if mount.FSType == FileSystemType {
-			t[mount.Mountpoint] = newEntry(mount.Source, mount.Root, mount.VFSOptions)
+			viewID, root := SplitViewRoot(fmt.Sprintf("%d:%d", mount.Major, mount.Minor), mount.Root)
+			entry := newEntry(mount.Source, root, mount.VFSOptions)
+			entry.ViewID = viewID
+			t[mount.Mountpoint] = entry
 		} else if _, isCovering := t.findMountPoint(mount.Mountpoint); isCovering {
 			t[mount.Mountpoint] = Entry{}
 		}
@@ -110,6 +117,16 @@ func (t Table) findMountPoint(localPath string) (mountPoint string, isFound bool
 			return mountPoint, isFound
 		}
 	}
+}
+
+// SplitViewRoot interprets the device and the root of a line of mountinfo. viewID is equal for all mounts of one task's view, and
+// treeRoot starts at that view's root. viewID is empty unless the file system has several views.
+func SplitViewRoot(device, root string) (viewID, treeRoot string) {
+	rest, isInView := strings.CutPrefix(root, ViewDirectoryPrefix)
+	if treeRoot = strings.TrimLeft(rest, "0123456789"); !isInView || treeRoot == rest {
+		return "", root
+	}
+	return device + root[:len(root)-len(treeRoot)], treeRoot
 }
 
 // newEntry interprets the source, root and superblock options of mountinfo. root is "/" except in a bind mount.

@@ -138,8 +138,8 @@ func (p *pool) refreshAfterExit(pidfd *os.File) {
 }
 
 // startScanLocked ends the use of views, which have no task, unless something has outlasted the tasks' own mounts: a container
-// that has bound a directory of the view, or a descriptor from one. listDevices reads all of /proc, so it runs without p.mu.
-func (p *pool) startScanLocked(views []*view, listDevices func() map[string]bool) {
+// that has bound a directory of the view, or a descriptor from one. listViews reads all of /proc, so it runs without p.mu.
+func (p *pool) startScanLocked(views []*view, listViews func() map[string]bool) {
 	scanned := make(chan struct{})
 	for _, v := range views {
 		if v.scanned = scanned; !v.hasCopy {
@@ -148,12 +148,12 @@ func (p *pool) startScanLocked(views []*view, listDevices func() map[string]bool
 	}
 	go func() {
 		defer close(scanned)
-		devices := listDevices()
+		viewIDs := listViews()
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for _, v := range views {
 			if v.scanned == scanned { // Otherwise a task has started meanwhile.
-				v.hasCopy = devices[v.device] || v.HasOpenDirectory()
+				v.hasCopy = viewIDs[v.id] || v.HasOpenDirectory()
 				v.scanned, v.isInUse, v.lastUseTime = nil, v.hasCopy, time.Now()
 			}
 		}
@@ -202,7 +202,7 @@ func (p *pool) refreshLocked() {
 		}
 	}
 	if len(unused) > 0 {
-		p.startScanLocked(unused, listMountedDevices)
+		p.startScanLocked(unused, listMountedViews)
 	}
 	slices.SortStableFunc(p.views, func(a, b *view) int { return b.lastUseTime.Compare(a.lastUseTime) })
 	idleCount := 0

@@ -8,7 +8,7 @@ import (
 
 func TestScanBlocksNoStartAndEndsNoLaterUse(t *testing.T) {
 	var p pool
-	copied, restarted := &view{device: "0:1", isInUse: true}, &view{device: "0:2", isInUse: true}
+	copied, restarted := &view{id: "0:1", isInUse: true}, &view{id: "0:2", isInUse: true}
 	devices := make(chan map[string]bool)
 	p.mu.Lock()
 	p.startScanLocked([]*view{copied, restarted}, func() map[string]bool { return <-devices })

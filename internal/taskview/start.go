@@ -297,6 +297,12 @@ func (s *start) createViewLocked() (v *view, stagingDirectory string, err error)
 	} else {
 		viewConfig.Filler = &s.filler
 		go s.startFiller()
+		for _, other := range s.views {
+			if other.uid == s.key.uid && other.CanAddSibling() {
+				viewConfig.Sibling = other.View
+				break
+			}
+		}
 	}
 	created, err := pinned.NewView(config, s.target.Index, viewConfig, s.target.CurrentTime)
 	if err != nil {
@@ -331,7 +337,7 @@ func (s *start) mountTaskLocked(v *view, caller *unix.Ucred, t *task) (reply lau
 		t.marks[1], err = watcher.watchMount(reply.View)
 	}
 	if err == nil {
-		v.device, err = getDevice(reply.View)
+		v.id, err = getViewID(reply.View, v.GetDirectory())
 	}
 	if err != nil {
 		_, _, _ = t.process.Close(), reply.Sentinel.Close(), reply.View.Close() // The mounts may be nil.

@@ -16,8 +16,8 @@ type view struct {
 	// uid owns the view. Users share none, because before Linux 6.2 the denial of one user's lookup detaches the other's
 	// mounts below that name.
 	uid uint32
-	// device is the MAJOR:MINOR of the view's file system, or empty if it is staged.
-	device string
+	// id is that of mounttable.SplitViewRoot, or empty if the view is staged.
+	id string
 	// isStaged marks a view that has one task, and ends with it.
 	isStaged bool
 	tasks    []*task

@@ -53,10 +53,10 @@ func TestTaskKeepsTheTreeOfItsStart(t *testing.T) {
 func TestTasksShareAViewOnlyAtOneCommitIndex(t *testing.T) {
 	cluster, sh := startCluster(t)
 	sh.MustRun(`echo old >$A/scene; pumalo snapshot create job; echo other >$A/other`)
-	const getDevice = `stat -c %d $A`
+	const getView = `findmnt --noheadings --output MAJ:MIN,FSROOT --types fuse.pumalo --options ro $A`
 	first, second, current := startTask(t, sh, `--at job`), startTask(t, sh, `--at job`), startTask(t, sh, ``)
-	require.Equal(t, first.runLine(getDevice), second.runLine(getDevice))
-	require.NotEqual(t, first.runLine(getDevice), current.runLine(getDevice))
+	require.Equal(t, first.runLine(getView), second.runLine(getView))
+	require.NotEqual(t, first.runLine(getView), current.runLine(getView))
 	waitForMetric(t, cluster, "pumalo_task_views", 2)
 }
 

@@ -57,6 +57,9 @@ const (
 	KindReadRanges
 )
 
+// KindSharedView is a task's view in a file system that has several.
+const KindSharedView Kind = 40
+
 // RequestSlotSize is the least length of a KindRequest. It fits a request with two names.
 const RequestSlotSize = 4096 + 512
 

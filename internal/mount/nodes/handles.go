@@ -33,11 +33,3 @@ func (t *HandleTable[Handle]) Get(handleID uint64) *Handle { return t.handles.ge
 
 // Remove is Get, and forgets the handle.
 func (t *HandleTable[Handle]) Remove(handleID uint64) *Handle { return t.handles.remove(handleID) }
-
-// IsEmpty reports whether no handle was open throughout the call.
-func (t *HandleTable[Handle]) IsEmpty() bool {
-	for range t.handles.iterateValues() {
-		return false
-	}
-	return true
-}

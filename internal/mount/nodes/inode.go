@@ -65,6 +65,9 @@ func (i *Inode[State]) IsSynthetic() bool { return i.Kind >= ControlDirectory }
 // IsRoot reports whether the inode is the root of its mount.
 func (i *Inode[State]) IsRoot() bool { return i.ID == fuse.FUSE_ROOT_ID }
 
+// IsTreeRoot reports whether the inode is the root directory of a pinned mount or of a task's view.
+func (i *Inode[State]) IsTreeRoot() bool { return i.Kind == PastDirectory && i.Past.Entry == nil }
+
 // NewEntry returns name in the directory i.
 func (i *Inode[State]) NewEntry(name string) Entry[State] { return Entry[State]{i, name} }
 

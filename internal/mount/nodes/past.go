@@ -1,6 +1,8 @@
 package nodes
 
 import (
+	"reflect"
+
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -17,7 +19,7 @@ type MovingTree interface {
 // PastView is the tree at one commit index.
 type PastView struct {
 	Index id.CommitIndex
-	// InodeSalt derives from the view's name under .pumalo/at.
+	// InodeSalt derives from the view's name under .pumalo/at. With Moving it is the number of a task's view.
 	InodeSalt uint64
 	IsLagging bool
 	// Moving, if not nil, has the index.
@@ -87,7 +89,8 @@ func (t *Table[State]) AttachPast(entry Entry[State], node tree.Node, name PastN
 		}
 	} else {
 		key := pastFileKey{node.Pointer.Version, name.Path}
-		if attached = t.pastFiles[key]; attached == nil {
+		// A moving tree polls the permissions of Past.Entry, so the ancestors must have had the same ones.
+		if attached = t.pastFiles[key]; attached == nil || view.Moving != nil && !reflect.DeepEqual(attached.Past.Entry, name.Entry) {
 			attached = t.AddLocked(&Inode[State]{Kind: PastFile, Identity: node.Identity, Past: name, content: PastContent{Pointer: node.Pointer}})
 			t.pastFiles[key] = attached
 		}

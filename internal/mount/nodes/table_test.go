@@ -35,16 +35,15 @@ func TestInodeLastsUntilItsLastLookupIsForgotten(t *testing.T) {
 	require.False(t, table.ForgetLocked(root, 1))
 }
 
-func TestHandleTableIsEmptyAfterTheLastRemoval(t *testing.T) {
+func TestHandleTableForgetsRemovedHandles(t *testing.T) {
 	var table HandleTable[int]
 	for index := range 3 * shardCount {
 		require.EqualValues(t, index+1, table.Add(&index))
 	}
 	for index := range 3 * shardCount {
-		require.False(t, table.IsEmpty())
 		require.Equal(t, index, *table.Remove(uint64(index + 1)))
+		require.Nil(t, table.Get(uint64(index+1)))
 	}
-	require.True(t, table.IsEmpty())
 }
 
 // BenchmarkTablesOfAnOpen makes the calls of OPEN, FLUSH and RELEASE.

@@ -23,6 +23,8 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 		switch {
 		case len(name) > namespace.MaxNameLength:
 			return errkind.NameTooLong
+		case r.view == nil:
+			return r.lookupViewDirectory(name, out)
 		case !r.Inode.IsSynthetic():
 			return r.lookupStored(name, out)
 		case !r.lookupPlaceholder(name, out):
@@ -59,11 +61,11 @@ func (r *request) lookupStored(name string, out *fuse.EntryOut) error {
 
 // lookupPlaceholder answers the lookup of a name that the tree lacks, if a task mounts at or below it.
 func (r *request) lookupPlaceholder(name string, out *fuse.EntryOut) (isFound bool) {
-	if !r.fs.view.isForTasks {
+	if !r.fs.isForTasks {
 		return false
 	}
-	isFound = r.Inode.IsRoot() && name == namespace.ControlDirectoryName ||
-		len(r.fs.view.Placeholders) > 0 && leadsToAny(r.fs.inodes.GetEntryPath(r.Inode.NewEntry(name)), r.fs.view.Placeholders)
+	isFound = r.Inode.IsTreeRoot() && name == namespace.ControlDirectoryName ||
+		len(r.view.Placeholders) > 0 && leadsToAny(r.fs.inodes.GetEntryPath(r.Inode.NewEntry(name)), r.view.Placeholders)
 	if isFound {
 		r.ReplyWithSyntheticEntry(name, nodes.PlaceholderDirectory, out)
 	}
@@ -78,10 +80,10 @@ func leadsToAny(directory string, paths []string) bool {
 // evaluateChildren returns children of the request's directory with today's access to them.
 func (r *request) evaluateChildren(children ...tree.Child) ([]treefs.PastChild, error) {
 	evaluated, err := r.NewPastChildren(children...)
-	if err == nil && !r.fs.view.hasCurrentPermissions(r.Inode, children) {
+	if err == nil && !r.view.hasCurrentPermissions(r.Inode, children) {
 		err = r.ApplyCurrentPermissions(evaluated)
 	}
-	if r.fs.view.isForTasks {
+	if r.fs.isForTasks {
 		// A task's view is at the mount's own path, so absolute symlinks stay inside it. It invalidates the entries of a
 		// restricted directory, because a new inode would detach the mounts below that.
 		for index := range evaluated {
@@ -94,9 +96,9 @@ func (r *request) evaluateChildren(children ...tree.Child) ([]treefs.PastChild, 
 // getEntryTimeout returns how long the kernel may answer every user with the entry of child.
 func (v *View) getEntryTimeout(child *treefs.PastChild) time.Duration {
 	switch timeout := child.GetEntryTimeout(); {
-	case timeout != treefs.PastEntryTimeout, !v.isForTasks && !child.IsDirectory(), !v.isTracking():
+	case timeout != treefs.PastEntryTimeout, !v.fs.isForTasks && !child.IsDirectory(), !v.isTracking():
 		return timeout
-	case v.isForTasks:
+	case v.fs.isForTasks:
 		return treefs.UnlimitedTimeout
 	}
 	return polledEntryTimeout
@@ -104,10 +106,10 @@ func (v *View) getEntryTimeout(child *treefs.PastChild) time.Duration {
 
 // replyWithEntry gives the kernel an inode for child, or a negative entry if child does not exist.
 func (r *request) replyWithEntry(name string, child treefs.PastChild, out *fuse.EntryOut) {
-	view := r.fs.view
+	view := r.view
 	timeout := view.getEntryTimeout(&child)
 	if attached := r.ReplyWithPastEntry(name, child, r.Inode.View, timeout, out); attached != nil {
-		attached.State.isPolled.Store(timeout >= polledEntryTimeout)
+		view.setPolled(attached, timeout >= polledEntryTimeout)
 	}
 	if timeout == polledEntryTimeout {
 		view.pollUntil(time.Now().Add(timeout))
@@ -128,7 +130,9 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 		}
 		listing := new(treefs.Listing)
 		out.Fh = fs.directories.Add(listing)
-		r.RegisterListing(listing, out.Fh)
+		if r.RegisterListing(listing, out.Fh); r.view != nil {
+			r.view.openDirectoryCount.Add(1)
+		}
 		return nil
 	})
 }
@@ -137,6 +141,9 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	if listing := fs.directories.Remove(input.Fh); listing != nil { // An earlier process may have released it.
 		fs.ReleaseListing(listing)
+		if view := fs.inodes.findView(fs.inodes.Get(input.NodeId)); view != nil {
+			view.openDirectoryCount.Add(-1)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 	return fs.serve(interrupt, &input.InHeader, "getattr", func(r *request) error {
 		if r.Inode.IsSynthetic() {
 			out.Attr = treefs.NewSyntheticAttributes(uint64(r.Inode.Kind))
+			out.SetTimeout(treefs.UnlimitedTimeout)
 			return nil
 		}
 		return r.ReplyWithPastAttributes(out)
@@ -69,7 +70,12 @@ func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlO
 // GetXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
 	if name == mounttable.CommitIndexAttribute {
-		return treefs.ReplyWithBytes(buffer, fmt.Append(nil, uint64(fs.view.GetIndex())), fuse.OK)
+		asked := fs.inodes.Get(header.NodeId)
+		view := fs.inodes.findView(asked)
+		if view == nil || asked.IsFile() && fs.isShared() { // A file can belong to several views.
+			return 0, fuse.ENOTDIR
+		}
+		return treefs.ReplyWithBytes(buffer, fmt.Append(nil, uint64(view.GetIndex())), fuse.OK)
 	}
 	var value []byte
 	status := fs.serve(interrupt, header, "getxattr", func(r *request) (err error) {

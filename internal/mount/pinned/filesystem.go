@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -31,39 +30,50 @@ type (
 type inodeState struct {
 	// readRanges are the first reads of a file in a task's view. The lock of inodeTable guards them.
 	readRanges []profile.Range
-	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
-	isPolled atomic.Bool
+	// pollingViews has the View.mask of each view in which the kernel may keep the inode's entry for so long that
+	// View.CheckPermissions must cover it.
+	pollingViews atomic.Uint64
 }
 
 type inodeTable struct{ nodes.Table[inodeState] }
 
-// fileSystem implements fuse.RawFileSystem.
+// fileSystem implements fuse.RawFileSystem. Its root is that of its only view, unless it is shared (shared.go).
 type fileSystem struct {
 	treefs.FileSystem[inodeState]
-	view        *View
+	isForTasks bool
+	// filler is nil unless the file system is shared.
+	filler      Filler
 	inodes      inodeTable
 	directories nodes.HandleTable[treefs.Listing]
+	shared      sharedViews
 }
 
 // request is one FUSE request on a pinned mount.
 type request struct {
 	treefs.Request[inodeState]
 	fs *fileSystem
+	// view is nil above the views of a shared file system, and for a file that no view has an entry for.
+	view *View
 }
 
-// newView returns a view that is not mounted yet. source is its name in the mount table.
-func newView(config treefs.Config, index id.CommitIndex, source string) *View {
+// newFileSystem returns a file system that is not mounted yet. source is its name in the mount table.
+func newFileSystem(config treefs.Config, source string, root *inode) *fileSystem {
 	fs := new(fileSystem)
-	fs.view = &View{fs: fs, fillSlots: semaphore.NewWeighted(maxFillCount), index: index, versions: make(map[id.Identity]id.Version)}
 	fs.Initialize(config, nil) // A peer may have any number of pinned mounts, whose metrics would collide.
-	fs.inodes.Initialize(&inode{Kind: nodes.PastDirectory, Identity: id.RootIdentity, View: nodes.PastView{Moving: fs.view}})
+	fs.inodes.Initialize(root)
 	fs.Inodes = &fs.inodes.Table
-	fs.StartPredictions(profile.RecorderConfig{GetIndex: fs.view.GetIndex, OnPrefetch: fs.view.startFill}, nil)
+	fs.StartPredictions(profile.RecorderConfig{}, nil)
 	fs.GetPastInodeNumber = func(node tree.Node, _ nodes.PastView) uint64 { return node.Identity.InodeNumber() }
 	options := config.NewMountOptions()
 	options.Options, options.FsName, options.ExplicitDataCacheControl = append(options.Options, "ro"), source, true
 	fs.Kernel = fusechannel.New(fs, options)
-	return fs.view
+	return fs
+}
+
+// newSoleView returns a view with a file system of its own.
+func newSoleView(config treefs.Config, index id.CommitIndex, source string) *View {
+	root := newViewRoot()
+	return newFileSystem(config, source, root).newView(root, 0, index)
 }
 
 // startJournal precedes a new mount.
@@ -89,7 +99,7 @@ func Mount(config Config, replaceDeadMount func(directory string, mountAt func(p
 	} else if unpin, err = config.Namespace.PinPastIndex(config.Index); err != nil {
 		return nil, err
 	}
-	view = newView(config.Config, config.Index, fmt.Sprintf("%s@%d", config.SocketPath, config.Index))
+	view = newSoleView(config.Config, config.Index, fmt.Sprintf("%s@%d", config.SocketPath, config.Index))
 	if err = view.fs.startJournal(); err == nil {
 		err = replaceDeadMount(config.Directory, view.fs.Kernel.Mount)
 	}
@@ -107,13 +117,14 @@ func Mount(config Config, replaceDeadMount func(directory string, mountAt func(p
 
 // serve runs handle for one request and translates its error.
 func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, operation string, handle func(*request) error) fuse.Status {
-	r := &request{fs: fs}
-	if !fs.Begin(&r.Request, interrupt, header, operation) {
+	served := fs.inodes.Get(header.NodeId)
+	r := &request{fs: fs, view: fs.inodes.findView(served)}
+	if !r.getPredictions().Begin(&r.Request, interrupt, header, operation) || r.view == nil && served.Kind == nodes.PastDirectory {
 		return fuse.Status(syscall.ESTALE)
 	}
 	err := r.ClassifyCancellation(handle(r))
 	if errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
-		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.view.GetIndex(), err)
+		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", r.getIndex(), err)
 	} else if errors.Is(err, tree.ErrUnknownIndex) {
 		err = errkind.Unavailable.Errorf("the pinned tree is gone: %w", err)
 	}
@@ -121,11 +132,43 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	return r.ReportError(err)
 }
 
+// getPredictions returns the file system whose predictions belong to the request's view.
+func (r *request) getPredictions() *treefs.FileSystem[inodeState] {
+	if r.view == nil {
+		return &r.fs.FileSystem
+	}
+	return &r.view.predictions
+}
+
+func (r *request) getIndex() id.CommitIndex {
+	if r.view == nil {
+		return 0
+	}
+	return r.view.GetIndex()
+}
+
+// findView returns the view of member, which may be nil. That of a shared file is the one that has looked it up last.
+func (t *inodeTable) findView(member *inode) *View {
+	for ; member != nil; member = t.GetEntry(member).Parent {
+		if view, hasView := member.View.Moving.(*View); hasView {
+			return view
+		}
+	}
+	return nil
+}
+
 // Forget implements fuse.RawFileSystem.
 func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	fs.inodes.Lock()
 	defer fs.inodes.Unlock()
-	fs.inodes.ForgetLocked(fs.inodes.Get(nodeID), lookupCount)
+	forgotten := fs.inodes.Get(nodeID)
+	if !fs.inodes.ForgetLocked(forgotten, lookupCount) {
+		return
+	}
+	for _, child := range listChildrenLocked(forgotten) { // Another view keeps these files.
+		child.entry.UnlinkLocked(child.inode)
+		child.SaveRecordLocked()
+	}
 }
 
 // StatFs implements fuse.RawFileSystem.

@@ -3,8 +3,10 @@ package pinned
 import (
 	"context"
 	"errors"
-	"slices"
+	"maps"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
@@ -22,12 +24,13 @@ type Owner struct {
 	WritePaths []string
 }
 
-// viewRecord is a journal.KindView.
+// viewRecord is a journal.KindView, or with number a journal.KindSharedView.
 type viewRecord struct {
 	isForTasks   bool
 	index        id.CommitIndex
 	placeholders []string
 	Owner
+	number int
 }
 
 func (r *viewRecord) codeFields(c *journal.Codec) {
@@ -38,51 +41,63 @@ func (r *viewRecord) codeFields(c *journal.Codec) {
 	for _, paths := range []*[]string{&r.placeholders, &r.WritePaths} {
 		journal.CodeSlice(c, paths, func(path *string) { c.CodeStrings(path) })
 	}
+	journal.CodeIntegers(c, &r.number)
 }
 
 // SaveOwner lets the next process resume the view at its present commit index. It precedes each use by a program.
 func (v *View) SaveOwner(owner Owner) {
-	saved := viewRecord{v.isForTasks, v.GetIndex(), v.Placeholders, owner}
-	v.fs.Kernel.Journal.Save(&v.record, journal.KindView, 0, saved.codeFields)
+	saved, kind := viewRecord{v.fs.isForTasks, v.GetIndex(), v.Placeholders, owner, v.number}, journal.KindView
+	if v.fs.isShared() {
+		kind = journal.KindSharedView
+	}
+	v.fs.Kernel.Journal.Save(&v.record, kind, 0, saved.codeFields)
 }
 
 // ResumeViews serves the views of tasks, or else the pinned mounts, that an earlier process has left with the keeper. Such a view
-// lasts as long as its mounts, and cannot advance. The caller retains its commit index.
+// lasts as long as the mounts of its file system, and cannot advance. The caller retains its commit index.
 func ResumeViews(config treefs.Config, isForTasks bool) map[*View]Owner {
 	views := map[*View]Owner{}
-	for _, kept := range config.Keeper.TakeConnections(journal.KindView, func(c *journal.Codec) bool {
-		var saved viewRecord
-		saved.codeFields(c)
-		return saved.isForTasks == isForTasks
-	}) {
-		var saved viewRecord
-		inherited := kept.Journal.TakeRecords(journal.KindView)[0]
-		saved.codeFields(&inherited.Codec)
-		v := newView(config, saved.index, config.SocketPath)
-		v.isForTasks, v.Placeholders, v.record = isForTasks, saved.placeholders, inherited.Record
-		inheritance, err := v.fs.Kernel.Inherit(kept)
-		if err == nil {
-			v.resume(inheritance)
-			views[v] = saved.Owner
-		} else if !errors.Is(err, fusechannel.ErrUnmounted) {
-			v.fs.Logger.Warn("resuming a read-only mount failed", "index", saved.index, "error", err)
+	for kind, newRoot := range map[journal.Kind]func() *inode{journal.KindView: newViewRoot, journal.KindSharedView: newSharedRoot} {
+		for _, kept := range config.Keeper.TakeConnections(kind, func(c *journal.Codec) bool {
+			var saved viewRecord
+			saved.codeFields(c)
+			return saved.isForTasks == isForTasks
+		}) {
+			fs := newFileSystem(config, config.SocketPath, newRoot())
+			fs.isForTasks = isForTasks
+			if inheritance, err := fs.Kernel.Inherit(kept); err == nil {
+				maps.Copy(views, fs.resume(inheritance, kept.Journal.TakeRecords(kind)))
+			} else if !errors.Is(err, fusechannel.ErrUnmounted) {
+				fs.Logger.Warn("resuming a read-only mount failed", "error", err)
+			}
 		}
 	}
 	return views
 }
 
-func (v *View) resume(inheritance *fusechannel.Inheritance) {
-	fs, directories := v.fs, []id.Identity{id.RootIdentity}
-	// A directory counts as changed, and so has its permissions checked, until its version is known.
-	v.versions[id.RootIdentity], v.identities = id.Version{}, slices.Clone(directories)
-	for _, restored := range fs.inodes.UseJournal(fs.Kernel.Journal) {
-		if _, isKnown := v.versions[restored.Identity]; restored.IsPast() && !isKnown {
-			v.versions[restored.Identity], v.identities = fs.inodes.GetPastContent(restored).Pointer.Version, append(v.identities, restored.Identity)
-			if restored.Kind == nodes.PastDirectory {
-				directories = append(directories, restored.Identity)
-			}
+func (fs *fileSystem) resume(inheritance *fusechannel.Inheritance, records []journal.Inherited) map[*View]Owner {
+	// Directories are grouped by the number of their view.
+	roots, directories := map[int]*inode{}, map[int][]*inode{}
+	for _, restored := range append(fs.inodes.UseJournal(fs.Kernel.Journal), fs.inodes.Get(fuse.FUSE_ROOT_ID)) {
+		if number := int(restored.View.InodeSalt); restored.IsTreeRoot() {
+			roots[number] = restored
+		} else if restored.Kind == nodes.PastDirectory {
+			directories[number] = append(directories[number], restored)
 		}
-		restored.State.isPolled.Store(restored.Kind == nodes.PastDirectory || restored.Kind == nodes.PastFile && v.isForTasks)
+	}
+	views := map[*View]Owner{}
+	for _, inherited := range records {
+		var saved viewRecord
+		if saved.codeFields(&inherited.Codec); roots[saved.number] == nil { // The kernel has forgotten an idle view.
+			fs.Kernel.Journal.Delete(&inherited.Record)
+			continue
+		}
+		v := fs.newView(roots[saved.number], saved.number, saved.index)
+		v.Placeholders, v.record, views[v] = saved.placeholders, inherited.Record, saved.Owner
+		for _, directory := range directories[saved.number] {
+			directory.View = v.root.View
+		}
+		v.restoreObservations()
 	}
 	fs.directories.SkipEarlierIDs()
 	fs.RestoreListings(inheritance, func() (*treefs.Listing, func(uint64)) {
@@ -92,16 +107,39 @@ func (v *View) resume(inheritance *fusechannel.Inheritance) {
 	fs.Kernel.Resume(inheritance)
 	fs.Kernel.Unpause()
 	fs.ObserveMissedPurges()
-	fs.RepeatUntilSuccess(func(ctx context.Context) error {
-		pointers, err := v.readPointers(ctx, v.GetIndex(), directories)
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		for position := 0; err == nil && position < len(directories); position++ {
-			v.versions[directories[position]] = pointers[position].Version
+	for v := range views {
+		if fs.RepeatUntilSuccess(v.readDirectoryVersions); !fs.isForTasks {
+			v.pollUntil(time.Now().Add(polledEntryTimeout))
 		}
-		return err
-	})
-	if !v.isForTasks {
-		v.pollUntil(time.Now().Add(polledEntryTimeout))
 	}
+	return views
+}
+
+// restoreObservations records what the kernel has of the view. A directory counts as changed, and so has its permissions
+// checked, until its version is known.
+func (v *View) restoreObservations() {
+	var restored []*inode
+	v.walkCached(func(cached cachedInode) bool {
+		restored = append(restored, cached.inode)
+		return true
+	})
+	for _, cached := range restored {
+		if _, isKnown := v.versions[cached.Identity]; !isKnown {
+			v.addObservationLocked(cached.Identity, v.fs.inodes.GetPastContent(cached).Pointer.Version, cached.Kind == nodes.PastDirectory)
+		}
+		v.setPolled(cached, !cached.IsTreeRoot() && (cached.Kind == nodes.PastDirectory || v.fs.isForTasks))
+	}
+}
+
+func (v *View) readDirectoryVersions(ctx context.Context) error {
+	v.mu.Lock()
+	directories := v.directories
+	v.mu.Unlock()
+	pointers, err := v.readPointers(ctx, v.GetIndex(), directories)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for position := 0; err == nil && position < len(directories); position++ {
+		v.versions[directories[position]] = pointers[position].Version
+	}
+	return err
 }

@@ -3,14 +3,16 @@ package pinned
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
+	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -21,18 +23,25 @@ const maxObservedCount = 1 << 16
 type ViewConfig struct {
 	// Placeholders are paths that the tree lacks, and at which the view has a directory to mount on.
 	Placeholders []string
-	// Filler is nil for a view with a mount point.
-	Filler Filler
+	// Filler and Sibling are nil for a view with a mount point. The view shares the file system of Sibling, unless that is nil.
+	Filler  Filler
+	Sibling *View
 }
 
 // View is the tree of a pinned mount, with a record of what it has shown. One from NewView can change its commit index
 // while it is idle (view_advance.go). Its entries have no timeout, so its user calls CheckPermissions regularly. Its
 // user also retains the index. See journal/task-views.md.
 type View struct {
-	ViewConfig
-	fs         *fileSystem
-	isForTasks bool
-	// anchor keeps the kernel's caches between tasks. It is nil for a view with a mount point.
+	Placeholders []string
+	fs           *fileSystem
+	// predictions is a copy of the treefs.FileSystem of fs, with the view's own profiles and readahead.
+	predictions treefs.FileSystem[inodeState]
+	root        *inode
+	// number distinguishes the views of fs, and mask has that bit.
+	number             int
+	mask               uint64
+	openDirectoryCount atomic.Int64
+	// anchor is the root of a shared view. It keeps the kernel's caches between tasks.
 	anchor    *os.File
 	fillSlots *semaphore.Weighted
 	record    journal.Record
@@ -41,10 +50,10 @@ type View struct {
 	index id.CommitIndex
 	// currentTime is a time at which index was current, or zero.
 	currentTime time.Time
-	// versions has what the kernel may have cached. identities has its keys in the order of insertion.
-	versions     map[id.Identity]id.Version
-	identities   []id.Identity
-	isOverflowed bool
+	// versions has what the kernel may have cached. identities has its keys in the order of insertion, and directories some of them.
+	versions                map[id.Identity]id.Version
+	identities, directories []id.Identity
+	isOverflowed            bool
 	// pollingEnd is when the last entry of a pinned mount expires, or zero while no goroutine polls for it.
 	pollingEnd time.Time
 }
@@ -52,35 +61,38 @@ type View struct {
 // NewView serves the tree as of index, which was current at currentTime unless that is zero. If
 // config.Directory is empty the view has no mount point, and lasts until Release and the end of each OpenMount.
 func NewView(config treefs.Config, index id.CommitIndex, viewConfig ViewConfig, currentTime time.Time) (v *View, err error) {
-	v = newView(config, index, config.SocketPath)
-	v.ViewConfig, v.isForTasks, v.currentTime = viewConfig, true, currentTime
-	fs := v.fs
-	if err := fs.startJournal(); err != nil {
+	if config.Directory == "" {
+		return newSharedView(config, index, viewConfig, currentTime)
+	}
+	v = newSoleView(config, index, config.SocketPath)
+	v.Placeholders, v.fs.isForTasks, v.currentTime = viewConfig.Placeholders, true, currentTime
+	if err := v.fs.startJournal(); err != nil {
 		return nil, err
 	}
-	if config.Directory != "" {
-		err = fs.Kernel.Mount(config.Directory)
-	} else {
-		v.anchor, err = fs.Kernel.MountDetached()
-	}
-	if err == nil {
-		fs.ObservePurges()
+	if err = v.fs.Kernel.Mount(config.Directory); err == nil {
+		v.fs.ObservePurges()
 	}
 	return v, err
 }
 
-// OpenMount returns a new detached mount of a view that has no mount point.
-func (v *View) OpenMount() (*os.File, error) { return v.fs.Kernel.OpenMount() }
+func newViewRoot() *inode { return &inode{Kind: nodes.PastDirectory, Identity: id.RootIdentity} }
 
-// Release lets the view end with its last mount.
-func (v *View) Release() {
-	_ = v.anchor.Close() // It may be nil.
+// newView makes root, which is in the table and which the kernel does not use yet, that of a new view.
+func (fs *fileSystem) newView(root *inode, number int, index id.CommitIndex) *View {
+	v := &View{
+		fs: fs, predictions: fs.FileSystem, root: root, number: number, mask: 1 << number,
+		fillSlots: semaphore.NewWeighted(maxFillCount), index: index, versions: make(map[id.Identity]id.Version),
+	}
+	v.predictions.StartPredictions(profile.RecorderConfig{GetIndex: v.GetIndex, OnPrefetch: v.startFill}, nil)
+	// The journal keeps InodeSalt, by which the next process finds the view of each directory.
+	root.View = nodes.PastView{Moving: v, InodeSalt: uint64(number)}
+	return v
 }
 
 // Stop makes every call that reaches the peer fail with ENOTCONN.
 func (v *View) Stop() { v.fs.Kernel.Stop() }
 
-// Done is closed once the view has ended.
+// Done is closed once the view's file system has ended.
 func (v *View) Done() <-chan struct{} { return v.fs.Kernel.Done() }
 
 // GetIndex returns the commit index that the view shows.
@@ -105,7 +117,7 @@ func (v *View) SetCurrentTime(currentTime time.Time) {
 }
 
 // HasOpenDirectory reports whether any process has a directory of the view open for listing.
-func (v *View) HasOpenDirectory() bool { return !v.fs.directories.IsEmpty() }
+func (v *View) HasOpenDirectory() bool { return v.openDirectoryCount.Load() > 0 }
 
 // CanAdvance reports whether the view knows everything that it has shown, and shows nothing but the tree.
 func (v *View) CanAdvance() bool { return v.isTracking() && len(v.Placeholders) == 0 }
@@ -128,10 +140,16 @@ func (v *View) Observe(index id.CommitIndex, shown []tree.Node) bool {
 			continue
 		}
 		if v.isOverflowed = len(v.identities) >= maxObservedCount; !v.isOverflowed {
-			v.versions[node.Identity], v.identities = node.Pointer.Version, append(v.identities, node.Identity)
+			v.addObservationLocked(node.Identity, node.Pointer.Version, node.IsDirectory())
 		}
 	}
 	return true
+}
+
+func (v *View) addObservationLocked(identity id.Identity, shown id.Version, isDirectory bool) {
+	if v.versions[identity], v.identities = shown, append(v.identities, identity); isDirectory {
+		v.directories = append(v.directories, identity)
+	}
 }
 
 // cachedInode is an inode of a view with the entry under which the kernel may have it.
@@ -142,10 +160,17 @@ type cachedInode struct {
 
 // walkCached visits the past inodes of a view, parents first. It skips what is below an inode if visit returns false.
 // The table is locked meanwhile.
-func (t *inodeTable) walkCached(visit func(cachedInode) bool) {
-	t.Lock()
-	defer t.Unlock()
-	walkCachedLocked(cachedInode{inode: t.Get(fuse.FUSE_ROOT_ID)}, visit)
+func (v *View) walkCached(visit func(cachedInode) bool) {
+	v.fs.inodes.Lock()
+	defer v.fs.inodes.Unlock()
+	walkCachedLocked(cachedInode{inode: v.root}, visit)
+}
+
+func listChildrenLocked(directory *inode) (children []cachedInode) {
+	for entry, child := range directory.IterateChildrenLocked() {
+		children = append(children, cachedInode{child, entry})
+	}
+	return children
 }
 
 func walkCachedLocked(top cachedInode, visit func(cachedInode) bool) {

@@ -127,7 +127,7 @@ func (v *View) invalidateChanges(ctx context.Context, c Comparison) (refills []p
 	}
 	var staleEntries []dentry
 	var directories []directoryChange
-	v.fs.inodes.walkCached(func(cached cachedInode) bool {
+	v.walkCached(func(cached cachedInode) bool {
 		if _, isChanged := changed[cached.Identity]; isChanged && cached.Kind == nodes.PastFile {
 			staleEntries = append(staleEntries, cached.entry)
 		} else if isChanged {
@@ -217,20 +217,20 @@ func (t *inodeTable) detachPast(entry dentry) {
 // resetObservations keeps only what the kernel still has. It saves lookups in the kept directories their ring read.
 func (v *View) resetObservations(c Comparison) {
 	kinds := make(map[id.Identity]nodes.Kind, len(c.identities))
-	v.fs.inodes.walkCached(func(cached cachedInode) bool {
+	v.walkCached(func(cached cachedInode) bool {
 		kinds[cached.Identity] = cached.Kind
 		return true
 	})
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.identities = make([]id.Identity, 0, len(kinds))
+	v.identities, v.directories = make([]id.Identity, 0, len(kinds)), nil
 	for position, identity := range c.identities {
 		kind, isCached := kinds[identity]
 		if !isCached {
 			delete(v.versions, identity)
 			continue
 		}
-		if v.versions[identity], v.identities = c.pointers[position].Version, append(v.identities, identity); kind == nodes.PastDirectory {
+		if v.addObservationLocked(identity, c.pointers[position].Version, kind == nodes.PastDirectory); kind == nodes.PastDirectory {
 			v.fs.Tree.RememberAt(c.Index, identity, c.pointers[position])
 		}
 	}

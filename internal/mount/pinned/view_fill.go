@@ -24,12 +24,12 @@ type Filler interface {
 
 // startFill fills the kernel's caches in the background, unless the view is advancing.
 func (v *View) startFill(accesses []profile.Access) {
-	if v.Filler == nil || len(accesses) == 0 || !v.fillSlots.TryAcquire(1) {
+	if v.fs.filler == nil || len(accesses) == 0 || !v.fillSlots.TryAcquire(1) {
 		return
 	}
 	go func() {
 		defer v.fillSlots.Release(1)
-		if err := v.Filler.Fill(v.anchor, accesses); err != nil {
+		if err := v.fs.filler.Fill(v.anchor, accesses); err != nil {
 			v.fs.Logger.Debug("filling a view failed", "error", err)
 		}
 	}()
@@ -42,16 +42,15 @@ func (v *View) pauseFills(ctx context.Context) (resume func(), err error) {
 
 // isFill reports whether the request is a prediction, and not a task's own.
 func (r *request) isFill() bool {
-	v := r.fs.view
-	return v.Filler != nil && r.GetThread().ProcessID == v.Filler.GetProcessID()
+	return r.fs.filler != nil && r.GetThread().ProcessID == r.fs.filler.GetProcessID()
 }
 
 // recordRead reports a read to the task's profile, and in a view keeps it for listRefills.
 func (r *request) recordRead(offset, length int64) {
 	if !r.isFill() {
-		r.fs.Accesses.RecordRead(r.Inode.Identity, offset, length)
+		r.getPredictions().Accesses.RecordRead(r.Inode.Identity, offset, length)
 	}
-	if !r.fs.view.isForTasks {
+	if !r.fs.isForTasks {
 		return
 	}
 	r.fs.inodes.Lock()

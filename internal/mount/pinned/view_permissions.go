@@ -26,6 +26,16 @@ const (
 	maxFileCheckRate = 2400
 )
 
+func (v *View) isPolled(cached *inode) bool { return cached.State.pollingViews.Load()&v.mask != 0 }
+
+func (v *View) setPolled(cached *inode, isPolled bool) {
+	if isPolled {
+		cached.State.pollingViews.Or(v.mask)
+	} else {
+		cached.State.pollingViews.And(^v.mask)
+	}
+}
+
 // GetFileCheckInterval returns that of CheckPermissions for files.
 func (v *View) GetFileCheckInterval() time.Duration {
 	v.mu.Lock()
@@ -42,7 +52,7 @@ func (v *View) hasCurrentPermissions(directory *inode, children []tree.Child) bo
 	if age < DirectoryCheckInterval {
 		return true
 	}
-	isPolled := directory.State.isPolled.Load() && !v.isOverflowed && (v.isForTasks || !v.pollingEnd.IsZero())
+	isPolled := v.isPolled(directory) && !v.isOverflowed && (v.fs.isForTasks || !v.pollingEnd.IsZero())
 	return isPolled && !slices.ContainsFunc(children, func(child tree.Child) bool {
 		return child.IsDirectory() || child.Exists() && age >= minFileCheckInterval
 	})
@@ -105,7 +115,7 @@ func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMou
 		if !includesFiles { // The files below it are affected too.
 			return v.CheckPermissions(ctx, true, listMountPaths)
 		}
-		if suspect.State.isPolled.Store(false); !leadsToAny(suspect.Past.Path, listMountPaths()) {
+		if v.setPolled(suspect.inode, false); !leadsToAny(suspect.Past.Path, listMountPaths()) {
 			if err := v.invalidateEntry(suspect.entry); err != nil {
 				return err
 			}
@@ -119,14 +129,14 @@ func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMou
 func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects []cachedInode) {
 	var listed []cachedInode
 	var identities []id.Identity
-	v.fs.inodes.walkCached(func(cached cachedInode) bool {
+	v.walkCached(func(cached cachedInode) bool {
 		if cached.Kind == nodes.PastFile && !includesFiles {
 			return false
 		}
 		if cached.Kind == nodes.PastDirectory && !v.hasObserved(cached.Identity) { // The entries below it have timeouts.
 			return false
 		}
-		if cached.HasChildrenLocked() || cached.State.isPolled.Load() {
+		if cached.HasChildrenLocked() || v.isPolled(cached.inode) {
 			listed, identities = append(listed, cached), append(identities, cached.Identity)
 		}
 		return true
@@ -144,7 +154,7 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	isChanged := make(map[*inode]bool)
 	for position, cached := range listed {
 		if err != nil || isChanged[cached.entry.Parent] || pointers[position].Version != v.versions[cached.Identity] {
-			if isChanged[cached.inode] = true; cached.State.isPolled.Load() {
+			if isChanged[cached.inode] = true; v.isPolled(cached.inode) {
 				suspects = append(suspects, cached)
 			}
 		}

@@ -70,7 +70,7 @@ func (r *Request[State]) readPast(read func(*tree.Snapshot) ([]tree.Node, error)
 	for view := r.Inode.View; ; {
 		snapshot := view.GetSnapshot(r.fs.Tree)
 		shown, err := read(snapshot)
-		if r.Inode.IsRoot() { // No lookup has found the root.
+		if r.Inode.IsTreeRoot() { // No lookup has found the root.
 			root, loadErr := snapshot.Load(r, id.RootIdentity)
 			shown, err = append(shown, root), cmp.Or(err, loadErr)
 		}

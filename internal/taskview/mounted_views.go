@@ -6,25 +6,27 @@ import (
 	"os"
 	"strings"
 
+	"github.com/pumalo/pumalo/internal/mounttable"
 	"github.com/pumalo/pumalo/internal/process"
 )
 
 // maxScanPassCount bounds the listings of /proc with which a scan follows processes that fork and exit.
 const maxScanPassCount = 8
 
-// getDevice returns the device of a mount, as mountinfo has it.
-func getDevice(mount *os.File) (string, error) {
+// getViewID returns the viewID of mounttable.SplitViewRoot for a mount whose root is directory.
+func getViewID(mount *os.File, directory string) (string, error) {
 	status, err := readMountStatus(mount)
-	return fmt.Sprintf("%d:%d", status.Dev_major, status.Dev_minor), err
+	viewID, _ := mounttable.SplitViewRoot(fmt.Sprintf("%d:%d", status.Dev_major, status.Dev_minor), directory)
+	return viewID, err
 }
 
-// deviceScan is the state of listMountedDevices.
-type deviceScan struct{ devices, namespaces map[string]bool }
+// viewScan is the state of listMountedViews.
+type viewScan struct{ viewIDs, namespaces map[string]bool }
 
-// listMountedDevices returns the devices that are mounted in the mount namespace of any process. It finds the copies of a
+// listMountedViews returns the IDs of the views that are mounted in the mount namespace of any process. It finds the copies of a
 // mount, which have no mark.
-func listMountedDevices() map[string]bool {
-	scan, isVisited := deviceScan{make(map[string]bool), make(map[string]bool)}, make(map[uint32]bool)
+func listMountedViews() map[string]bool {
+	scan, isVisited := viewScan{make(map[string]bool), make(map[string]bool)}, make(map[uint32]bool)
 	for pass, isComplete := 0, false; pass < maxScanPassCount && !isComplete; pass++ {
 		isComplete = true
 		for _, processID := range process.ListIDs() {
@@ -34,11 +36,11 @@ func listMountedDevices() map[string]bool {
 			isVisited[processID] = true
 		}
 	}
-	return scan.devices
+	return scan.viewIDs
 }
 
 // addProcess returns false if the process has exited.
-func (s deviceScan) addProcess(processID uint32) bool {
+func (s viewScan) addProcess(processID uint32) bool {
 	directory := fmt.Sprint("/proc/", processID)
 	namespace, linkErr := os.Readlink(directory + "/ns/mnt") // Unlike mountinfo, it needs permission to trace the process.
 	if s.namespaces[namespace] || errors.Is(linkErr, os.ErrNotExist) {
@@ -47,8 +49,10 @@ func (s deviceScan) addProcess(processID uint32) bool {
 	text, err := os.ReadFile(directory + "/mountinfo")
 	s.namespaces[namespace] = linkErr == nil && err == nil
 	for line := range strings.Lines(string(text)) {
-		if fields := strings.SplitN(line, " ", 4); len(fields) == 4 {
-			s.devices[fields[2]] = true
+		if fields := strings.SplitN(line, " ", 5); len(fields) == 5 {
+			if viewID, _ := mounttable.SplitViewRoot(fields[2], fields[3]); viewID != "" {
+				s.viewIDs[viewID] = true
+			}
 		}
 	}
 	return err == nil

@@ -1,0 +1,99 @@
+package tasks
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+// waitForDenial waits until task can no longer read path.
+func waitForDenial(t *testing.T, task *runningTask, path string) {
+	testcluster.WaitUntil(t, func() error {
+		if output := task.runLine(`cat ` + path + ` 2>&1 | grep -o 'Permission denied'`); output == "" {
+			return fmt.Errorf("%s is still readable", path)
+		}
+		return nil
+	})
+}
+
+func TestOverlappingTasksShareThePagesOfUnchangedFiles(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; seq 100000 >$A/shot/texture`)
+	var tasks []*runningTask
+	for generation := range 8 {
+		sh.MustRun(fmt.Sprintf(`echo %d >$B/shot/scene`, generation))
+		tasks = append(tasks, startTask(t, sh, ``))
+		tasks[generation].assertOutput(`cat $A/shot/scene; test -r $A/shot/texture`, fmt.Sprint(generation))
+	}
+	waitForMetric(t, cluster, "pumalo_task_views", 8)
+	const readTexture = `wc -l <$A/shot/texture; cat $A/shot/scene`
+	tasks[0].assertOutput(readTexture, "100000\n0")
+	cluster.Pause("peer1")
+	defer cluster.Resume("peer1")
+	for generation, task := range tasks {
+		task.assertOutput(readTexture, fmt.Sprint("100000\n", generation))
+	}
+}
+
+func TestLostPermissionReachesEveryTaskThatSharesAFile(t *testing.T) {
+	_, root := startCluster(t)
+	root.MustRun(`mkdir $A/shot; echo scene >$A/shot/scene`)
+	var tasks []*runningTask
+	for generation := range 3 {
+		root.MustRun(fmt.Sprintf(`echo %d >$B/other`, generation))
+		tasks = append(tasks, startTask(t, root.WithUser(testshell.OrdinaryUID), ``))
+		tasks[generation].assertOutput(`cat $A/shot/scene`, "scene")
+	}
+	root.MustRun(`chmod 600 $B/shot/scene`)
+	for _, task := range tasks {
+		waitForDenial(t, task, `$A/shot/scene`)
+	}
+}
+
+// The first task's tree gave others no access to the directory, so they lose none by the last chmod. The second task's did.
+func TestFileIsNotSharedBelowDirectoriesWithOtherPermissions(t *testing.T) {
+	_, root := startCluster(t)
+	root.MustRun(fmt.Sprintf(`mkdir -m 700 $A/shot; echo scene >$A/shot/scene; chown %d $A/shot; mkdir -m 777 $A/shot/out`, testshell.OrdinaryUID))
+	user := root.WithUser(testshell.OrdinaryUID)
+	first := startTask(t, user, ``)
+	first.assertOutput(`cat $A/shot/scene`, "scene")
+	root.MustRun(`chown 0 $B/shot; chmod 755 $B/shot`)
+	second := startTask(t, user, `--write $A/shot/out`) // The entry of shot must stay, since it leads to a mount.
+	second.assertOutput(`cat $A/shot/scene`, "scene")
+	root.MustRun(fmt.Sprintf(`chown %d $B/shot; chmod 700 $B/shot`, testshell.OrdinaryUID+1))
+	waitForDenial(t, second, `$A/shot/scene`)
+}
+
+func TestReleaseOfAViewKeepsWhatOthersShare(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo scene | tee $A/shot/scene >$A/shot/asset`)
+	running := startTask(t, sh, ``)
+	running.assertOutput(`cat $A/shot/asset`, "scene")
+	var tasks []*runningTask
+	for generation := range 10 {
+		require.NoError(t, os.WriteFile(cluster.Mounts[1]+"/other", fmt.Append(nil, generation), 0o644))
+		tasks = append(tasks, startTask(t, sh, ``))
+		tasks[generation].assertOutput(`cat $A/shot/{scene,asset}`, "scene\nscene")
+	}
+	for _, task := range tasks {
+		task.finish()
+	}
+	waitForMetric(t, cluster, "pumalo_task_views", 9)
+	cluster.Pause("peer1")
+	defer cluster.Resume("peer1")
+	running.assertOutput(`cat $A/shot/asset`, "scene")
+}
+
+func TestCommandsReadABoundFileFromTheTasksTree(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.MustRun(`echo old >$A/scene; touch bound`)
+	task := startTask(t, sh, ``)
+	task.assertOutput(`mount --bind $A/scene ~/bound`, "")
+	sh.MustRun(`echo new >$B/scene; pumalo run -- true`)
+	task.assertOutput(`pumalo get ~/bound -; pumalo get $A/scene -`, "old\nold")
+}
