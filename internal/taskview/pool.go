@@ -28,10 +28,11 @@ const (
 
 // pool has the views of one peer.
 type pool struct {
-	template   treefs.Config
-	getWatcher func() (mountWatcher, error)
-	filler     filler.Process
-	starts     *prometheus.CounterVec
+	template                 treefs.Config
+	getWatcher               func() (mountWatcher, error)
+	filler                   filler.Process
+	starts                   *prometheus.CounterVec
+	checks, polledIdentities prometheus.Counter
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -53,6 +54,10 @@ func newPool(config Config) *pool {
 	p.starts = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "pumalo_task_starts_total", Help: "Tasks of `pumalo run`, by whether their view was new, advanced or shared.",
 	}, []string{"view"})
+	p.checks = metrics.NewCounter(prometheus.CounterOpts{Name: "pumalo_task_permission_checks_total", Help: "Checks of a view against today's permissions."})
+	p.polledIdentities = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "pumalo_task_polled_identities_total", Help: "Files and directories that those checks have read from the ring or evaluated.",
+	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_task_views", Help: "Views of `pumalo run`, idle ones included."},
 		func() float64 { return p.countViews(func(*view) bool { return true }) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_task_pins", Help: "Views that retain their tree for a running task."},
@@ -166,13 +171,17 @@ func (p *pool) runMaintenance() {
 	for isRunning := true; isRunning && goroutine.Sleep(p.lifetime, pinned.DirectoryCheckInterval); {
 		p.mu.Lock()
 		p.refreshLocked()
+		var due []*view
 		for _, v := range p.views {
 			if v.isReserved {
 				continue
 			}
 			if v.updatePin(p.template.Namespace.PinIndex); v.isInUse && !v.isChecking {
-				p.startPermissionCheck(v)
+				v.isChecking, due = true, append(due, v)
 			}
+		}
+		if len(due) > 0 {
+			go p.checkViews(due)
 		}
 		p.isMaintaining = len(p.views) > 0
 		isRunning = p.isMaintaining

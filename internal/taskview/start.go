@@ -207,7 +207,7 @@ func (s *start) applyPermissions(ctx context.Context, v *view) error {
 	s.mu.Unlock()
 	if !needsCheck {
 		checkTime = s.arrivalTime
-	} else if err := s.checkPermissions(ctx, v, true); err != nil {
+	} else if err := s.checkPermissions(ctx, v, nil, true); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/pinned"
 )
@@ -84,15 +85,20 @@ func (v *view) updatePin(pinIndex func(id.CommitIndex) func()) {
 	}
 }
 
-// startPermissionCheck applies today's permissions to what the view has cached, in the background.
-func (p *pool) startPermissionCheck(v *view) {
-	start := time.Now()
-	includesFiles := start.Sub(v.fileCheckTime) >= v.GetFileCheckInterval()
-	v.isChecking = true
-	go func() {
+// checkViews applies today's permissions to what views have cached. One read of the change feed serves them all.
+func (p *pool) checkViews(views []*view) {
+	start, tracked := time.Now(), make([]*pinned.View, len(views))
+	for index, v := range views {
+		tracked[index] = v.View
+	}
+	changes := pinned.ReadChanges(p.lifetime, p.template.Namespace.Tree.Ring, tracked)
+	goroutine.RunInParallel(views, func(v *view) {
 		ctx, cancel := context.WithTimeout(p.lifetime, pinned.PermissionCheckTimeout)
 		defer cancel()
-		err := p.checkPermissions(ctx, v, includesFiles)
+		p.mu.Lock()
+		includesFiles := start.Sub(v.fileCheckTime) >= v.GetFileCheckInterval()
+		p.mu.Unlock()
+		err := p.checkPermissions(ctx, v, changes, includesFiles)
 		if err != nil && p.lifetime.Err() == nil {
 			p.template.Logger.Warn("checking the permissions of a task's view failed", "uid", v.uid, "error", err)
 		}
@@ -101,7 +107,7 @@ func (p *pool) startPermissionCheck(v *view) {
 		if v.isChecking = false; includesFiles && err == nil {
 			v.recordFileCheck(start)
 		}
-	}()
+	})
 }
 
 // recordFileCheck records that the view has cached no entry to which a user had lost access by checkTime.
@@ -111,8 +117,12 @@ func (v *view) recordFileCheck(checkTime time.Time) {
 	}
 }
 
-func (p *pool) checkPermissions(ctx context.Context, v *view, includesFiles bool) error {
-	return v.CheckPermissions(ctx, includesFiles, func() []string {
+func (p *pool) checkPermissions(ctx context.Context, v *view, changes *pinned.Changes, includesFiles bool) error {
+	defer func() {
+		p.polledIdentities.Add(float64(v.TakePolledCount()))
+		p.checks.Inc()
+	}()
+	return v.CheckPermissions(ctx, changes, includesFiles, func() []string {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		return v.listWritePaths()

@@ -48,6 +48,7 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, _ []by
 		r.recordRead(offset, int64(length))
 		r.RecordRead(state.Node, offset, int64(length))
 		reply := new(treefs.ReadResult)
+		reply.Scope.FillsPageCache = fs.isShared() && input.ReadFlags&fuse.READ_LOCKOWNER == 0 // Later tasks find these pages too.
 		slices, err := r.ReadPastFile(state.Node, offset, length, &reply.Scope)
 		if err == nil {
 			result = r.FinishRead(reply, slices)

@@ -136,10 +136,14 @@ func (v *View) readDirectoryVersions(ctx context.Context) error {
 	directories := v.directories
 	v.mu.Unlock()
 	pointers, err := v.readPointers(ctx, v.GetIndex(), directories)
+	if err != nil {
+		return err
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for position := 0; err == nil && position < len(directories); position++ {
-		v.versions[directories[position]] = pointers[position].Version
+	for position, directory := range directories {
+		v.versions[directory] = pointers[position].Version
 	}
-	return err
+	v.tracking = changeTracking{generation: v.tracking.generation + 1}
+	return nil
 }

@@ -16,8 +16,9 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// maxObservedCount bounds the identities that a view tracks, and so the ring read that advances it.
-const maxObservedCount = 1 << 16
+// maxObservedCount bounds the identities that a view tracks, and so the ring read that advances it. A feature film's shot
+// has about 70,000.
+const maxObservedCount = 1 << 18
 
 // ViewConfig is what a View has beyond a pinned mount.
 type ViewConfig struct {
@@ -38,9 +39,9 @@ type View struct {
 	predictions treefs.FileSystem[inodeState]
 	root        *inode
 	// number distinguishes the views of fs, and mask has that bit.
-	number             int
-	mask               uint64
-	openDirectoryCount atomic.Int64
+	number                          int
+	mask                            uint64
+	openDirectoryCount, polledCount atomic.Int64
 	// anchor is the root of a shared view. It keeps the kernel's caches between tasks.
 	anchor    *os.File
 	fillSlots *semaphore.Weighted
@@ -54,6 +55,7 @@ type View struct {
 	versions                map[id.Identity]id.Version
 	identities, directories []id.Identity
 	isOverflowed            bool
+	tracking                changeTracking
 	// pollingEnd is when the last entry of a pinned mount expires, or zero while no goroutine polls for it.
 	pollingEnd time.Time
 }

@@ -172,32 +172,36 @@ func (v *View) diffDirectory(ctx context.Context, change *directoryChange) error
 	v.mu.Lock()
 	shownVersion := v.versions[change.Identity]
 	v.mu.Unlock()
-	if change.isReplaced = shownVersion.IsZero(); change.isReplaced { // The root of a new cluster has no version.
-		return nil
-	}
-	before, err := v.fs.Tree.Versions.LoadRoot(ctx, shownVersion)
-	if err != nil {
-		return err
-	}
 	after, err := v.fs.Tree.At(v.GetIndex()).Load(ctx, change.Identity)
+	if err == nil {
+		change.names, change.isReplaced, err = v.listChangedNames(ctx, shownVersion, after.Root)
+	}
+	return err
+}
+
+// listChangedNames compares two versions of a directory. after is nil if the directory was removed.
+func (v *View) listChangedNames(ctx context.Context, beforeVersion id.Version, after *version.Root) (names []string, isReplaced bool, err error) {
+	if beforeVersion.IsZero() || after == nil { // The root of a new cluster has no version.
+		return nil, true, nil
+	}
+	before, err := v.fs.Tree.Versions.LoadRoot(ctx, beforeVersion)
 	if err != nil {
-		return err
+		return nil, false, err
 	}
 	// The inodes below a directory have its permissions in their namespace.PastEntry.
-	if !after.Exists() || after.Root.Mode != before.Mode || after.Root.UID != before.UID || after.Root.GID != before.GID {
-		change.isReplaced = true
-		return nil
+	if after.Mode != before.Mode || after.UID != before.UID || after.GID != before.GID {
+		return nil, true, nil
 	}
-	err = v.fs.Tree.Versions.DiffEntries(ctx, before.Content, after.Root.Content, func(before, after version.Entry) error {
-		if change.names = append(change.names, max(before.Name, after.Name)); len(change.names) > maxChangedNames {
+	err = v.fs.Tree.Versions.DiffEntries(ctx, before.Content, after.Content, func(before, after version.Entry) error {
+		if names = append(names, max(before.Name, after.Name)); len(names) > maxChangedNames {
 			return errTooManyChanges
 		}
 		return nil
 	})
-	if change.isReplaced = errors.Is(err, errTooManyChanges); change.isReplaced {
-		return nil
+	if errors.Is(err, errTooManyChanges) {
+		return nil, true, nil
 	}
-	return err
+	return names, false, err
 }
 
 // detachPast makes sure that no lookup reuses an inode at or below entry. The kernel forgets them later.
@@ -233,5 +237,9 @@ func (v *View) resetObservations(c Comparison) {
 		if v.addObservationLocked(identity, c.pointers[position].Version, kind == nodes.PastDirectory); kind == nodes.PastDirectory {
 			v.fs.Tree.RememberAt(c.Index, identity, c.pointers[position])
 		}
+	}
+	v.tracking = changeTracking{generation: v.tracking.generation + 1}
+	if !c.CurrentTime.IsZero() {
+		v.tracking.cursor = feedCursor{c.Index, c.CurrentTime, len(v.identities)}
 	}
 }

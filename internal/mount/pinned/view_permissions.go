@@ -9,7 +9,6 @@ import (
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -20,9 +19,11 @@ const (
 	// DirectoryCheckInterval is that of CheckPermissions for directories, and minFileCheckInterval for files.
 	DirectoryCheckInterval = treefs.PastEntryTimeout
 	minFileCheckInterval   = 3 * time.Second
+	maxFileCheckInterval   = 27 * time.Second
 	// PermissionCheckTimeout limits one call of CheckPermissions.
 	PermissionCheckTimeout = polledEntryTimeout
-	// maxFileCheckRate is how many pointers a second the checks of one view's files may read from the ring.
+	// maxFileCheckRate is how many pointers a second the checks of one view's files may read from the ring, until
+	// maxFileCheckInterval takes precedence.
 	maxFileCheckRate = 2400
 )
 
@@ -40,8 +41,15 @@ func (v *View) setPolled(cached *inode, isPolled bool) {
 func (v *View) GetFileCheckInterval() time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return max(minFileCheckInterval, time.Duration(len(v.identities))*time.Second/maxFileCheckRate)
+	readCount := len(v.identities)
+	if v.tracking.followsFeed {
+		readCount = v.tracking.suspectCount
+	}
+	return min(max(minFileCheckInterval, time.Duration(readCount)*time.Second/maxFileCheckRate), maxFileCheckInterval)
 }
+
+// TakePolledCount returns how many pointers CheckPermissions has read, and entries it has evaluated, since the last call.
+func (v *View) TakePolledCount() int64 { return v.polledCount.Swap(0) }
 
 // hasCurrentPermissions reports whether the view's own permissions of children, which are in directory, stand for
 // today's. They do if the kernel could have had these entries cached, since then no poll would have dropped them yet.
@@ -76,7 +84,7 @@ func (v *View) pollDirectories() {
 		case <-time.After(DirectoryCheckInterval):
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), PermissionCheckTimeout)
-		_ = v.CheckPermissions(ctx, false, func() []string { return nil }) // The entries expire anyway.
+		_ = v.CheckPermissions(ctx, nil, false, func() []string { return nil }) // The entries expire anyway.
 		cancel()
 		v.mu.Lock()
 		if isRunning = time.Now().Before(v.pollingEnd); !isRunning {
@@ -95,11 +103,13 @@ func (v *View) hasObserved(identity id.Identity) bool {
 
 // CheckPermissions invalidates the cached directories, and files if includesFiles is set, to which some user has lost
 // access in the current tree. It keeps the entries that lead to a mount path, because that would unmount them.
-func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMountPaths func() []string) error {
-	suspects := v.findSuspects(ctx, includesFiles)
+// With nil changes it polls the pointers.
+func (v *View) CheckPermissions(ctx context.Context, changes *Changes, includesFiles bool, listMountPaths func() []string) error {
+	suspects := v.findSuspects(ctx, changes, includesFiles)
 	if len(suspects) == 0 {
 		return nil
 	}
+	v.polledCount.Add(int64(len(suspects)))
 	entries := make([]*namespace.PastEntry, len(suspects))
 	for index, suspect := range suspects {
 		entries[index] = suspect.Past.Entry
@@ -113,7 +123,7 @@ func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMou
 			continue
 		}
 		if !includesFiles { // The files below it are affected too.
-			return v.CheckPermissions(ctx, true, listMountPaths)
+			return v.CheckPermissions(ctx, changes, true, listMountPaths)
 		}
 		if v.setPolled(suspect.inode, false); !leadsToAny(suspect.Past.Path, listMountPaths()) {
 			if err := v.invalidateEntry(suspect.entry); err != nil {
@@ -124,40 +134,39 @@ func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMou
 	return nil
 }
 
-// findSuspects returns the inodes with a cached entry that have changed, or have a changed ancestor. Without a ring
-// majority it returns all with a cached entry.
-func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects []cachedInode) {
-	var listed []cachedInode
-	var identities []id.Identity
+// findSuspects returns the inodes with a cached entry that have changed, whose name has, or that are below a directory whose name
+// or permissions have. Without a ring majority it returns all with a cached entry.
+func (v *View) findSuspects(ctx context.Context, changes *Changes, includesFiles bool) (suspects []cachedInode) {
+	ctx, cancel := context.WithTimeout(ctx, DirectoryCheckInterval)
+	defer cancel()
+	differences, err := v.updateDifferences(ctx, changes, includesFiles)
+	if includesFiles {
+		defer func() {
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			v.tracking.suspectCount = len(suspects)
+		}()
+	}
+	if err == nil && len(differences) == 0 {
+		return nil
+	}
+	isReplaced := make(map[*inode]bool)
 	v.walkCached(func(cached cachedInode) bool {
-		if cached.Kind == nodes.PastFile && !includesFiles {
+		// The entries below a directory that is not observed have timeouts.
+		if cached.Kind == nodes.PastFile && !includesFiles || cached.Kind == nodes.PastDirectory && !v.hasObserved(cached.Identity) {
 			return false
 		}
-		if cached.Kind == nodes.PastDirectory && !v.hasObserved(cached.Identity) { // The entries below it have timeouts.
-			return false
+		isMoved, own := err != nil, differences[cached.Identity]
+		if parent := cached.entry.Parent; parent != nil {
+			isMoved = isReplaced[parent] || differences[parent.Identity] != nil && differences[parent.Identity].names[cached.entry.Name]
 		}
-		if cached.HasChildrenLocked() || v.isPolled(cached.inode) {
-			listed, identities = append(listed, cached), append(identities, cached.Identity)
+		if cached.Kind == nodes.PastDirectory && (isMoved || own != nil && own.isReplaced) {
+			isReplaced[cached.inode] = true
+		}
+		if (isMoved || own != nil) && v.isPolled(cached.inode) {
+			suspects = append(suspects, cached)
 		}
 		return true
 	})
-	ctx, cancel := context.WithTimeout(ctx, DirectoryCheckInterval)
-	defer cancel()
-	// A linearizable read of the identities would lease them, and every save of one would have to revoke that.
-	var pointers []pointer.Pointer
-	_, index, err := v.fs.Tree.Ring.Read(ctx, nil)
-	if err == nil {
-		pointers, err = v.readPointers(ctx, index, identities)
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	isChanged := make(map[*inode]bool)
-	for position, cached := range listed {
-		if err != nil || isChanged[cached.entry.Parent] || pointers[position].Version != v.versions[cached.Identity] {
-			if isChanged[cached.inode] = true; v.isPolled(cached.inode) {
-				suspects = append(suspects, cached)
-			}
-		}
-	}
 	return suspects
 }
