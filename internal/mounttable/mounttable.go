@@ -26,7 +26,7 @@ const (
 	SocketVariable = "PUMALO_SOCKET"
 	// CommitIndexAttribute is the extended attribute in which a task's view or a pinned mount gives its commit index.
 	CommitIndexAttribute = "system.pumalo.commit_index"
-	// ViewDirectoryPrefix, followed by a number, is the root of a task's view in a file system that has several.
+	// ViewDirectoryPrefix and a number are the root of a task's view in a file system that has several.
 	ViewDirectoryPrefix = "/.pumalo/view"
 	// maxSymlinkCount is Linux's limit on the symbolic links of one path.
 	maxSymlinkCount = 40

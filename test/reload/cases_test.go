@@ -159,6 +159,22 @@ for mode in ("delete", "wal"):
     other = sqlite3.connect(f"{B}/{mode}.sqlite")
     assert other.execute("select count(*) from t").fetchone() == (100,) and other.execute("pragma integrity_check").fetchone() == ("ok",)`,
 
+	"overlapping tasks keep their own trees": `
+os.makedirs(B + "/shot/unread"); save_file(B + "/shot/texture", b"texture\n")
+def run_line(task, line):
+    print(line, file=task.stdin, flush=True)
+    return task.stdout.readline().strip()
+tasks = []
+for generation in range(3):
+    for name in ("scene", "unread/scene"): save_file(B + "/shot/" + name, b"%d\n" % generation)
+    tasks.append(subprocess.Popen([PUMALO, "--socket", CLUSTER + "/peer1/peer.sock", "run", "--", "sh"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+    assert run_line(tasks[-1], f"cd {A}/shot; ls -d texture unread >/dev/null; cat scene") == str(generation)
+tasks.pop(0).communicate()
+reload_peer(); crash_peer()
+for generation, task in enumerate(tasks, 1):
+    assert run_line(task, "echo $(cat scene unread/scene texture)") == f"{generation} {generation} texture"
+    task.communicate()`,
+
 	"changes during the gap are seen, and a task can start in it": `
 os.makedirs(B + "/shot/old"); save_file(B + "/shot/scene", b"first")
 assert read_file(A + "/shot/scene") == b"first" and os.path.isdir(A + "/shot/old")
