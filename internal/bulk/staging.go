@@ -108,6 +108,9 @@ func (s *Stager) Run(ctx context.Context, credentials *namespace.Credentials, di
 	return err
 }
 
+// IsStagingName reports whether name is that of a staging directory.
+func IsStagingName(name string) bool { return strings.HasPrefix(name, StagingPrefix) }
+
 func getStagingName(key string) string {
 	return StagingPrefix + strings.TrimPrefix(key, stagingKeyPrefix)
 }

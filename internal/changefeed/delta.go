@@ -29,6 +29,11 @@ func (d *Delta) ContainsChange(directory id.Identity) bool {
 	return d.containing == nil || d.containing[directory]
 }
 
+// ListContaining returns the directories for which ContainsChange holds, or false if it holds for all.
+func (d *Delta) ListContaining() (directories []id.Identity, isKnown bool) {
+	return slices.Collect(maps.Keys(d.containing)), d.containing != nil
+}
+
 // ReadDelta reads the commits after from, up to and including to. Its errors are those of pointer.Feed.ReadFeed, and
 // errkind.TooLarge. After any of them, only a walk can compare the trees.
 func ReadDelta(ctx context.Context, source *tree.Tree, from, to id.CommitIndex) (*Delta, error) {

@@ -56,6 +56,8 @@ type snapshotValue struct {
 	Groups     []uint32       `json:"groups,omitempty"`
 	TimeToLive time.Duration  `json:"time_to_live_nanoseconds,omitempty"`
 	Scope      *snapshotScope `json:"scope,omitempty"`
+	// CreateTime is set if the snapshot is restored from a backup.
+	CreateTime time.Time `json:"create_time,omitzero"`
 }
 
 func (v snapshotValue) describe(record pointer.Record) Snapshot {
@@ -63,6 +65,9 @@ func (v snapshotValue) describe(record pointer.Record) Snapshot {
 		Path: "/", scope: v.Scope}
 	if len(v.Groups) > 0 {
 		snapshot.Creator = &namespace.Credentials{UID: v.UID, GID: v.Groups[0], Groups: v.Groups[1:]}
+	}
+	if !v.CreateTime.IsZero() {
+		snapshot.CreateTime = v.CreateTime
 	}
 	if v.TimeToLive != 0 {
 		snapshot.ExpiryTime = record.Time.Add(v.TimeToLive)
@@ -105,18 +110,24 @@ func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Cre
 	if _, err := h.checkNewSnapshot(ctx, credentials, name, index); err != nil {
 		return Snapshot{}, err
 	}
-	return h.commitSnapshot(ctx, credentials, name, pointer.RecordWrite{PinnedIndex: index}, nil, nil)
+	return h.commitSnapshot(ctx, credentials, name, time.Time{}, pointer.RecordWrite{PinnedIndex: index}, nil, nil)
 }
 
 // CreatePathSnapshot is CreateSnapshot for the request's path, which the caller must be able to read. The snapshot is deleted after
 // timeToLive, unless that is zero.
-func (h *History) CreatePathSnapshot(ctx context.Context, request Request, name string, index id.CommitIndex, timeToLive time.Duration) (snapshot Snapshot, err error) {
+func (h *History) CreatePathSnapshot(ctx context.Context, request Request, name string, index id.CommitIndex, timeToLive time.Duration) (Snapshot, error) {
+	return h.RecreateSnapshot(ctx, request, Snapshot{Name: name, Index: index, Creator: request.Credentials}, timeToLive)
+}
+
+// RecreateSnapshot is CreatePathSnapshot with the name, index, creator and creation time of template. A zero time is the present.
+func (h *History) RecreateSnapshot(ctx context.Context, request Request, template Snapshot, timeToLive time.Duration) (snapshot Snapshot, err error) {
+	name, index, creator := template.Name, template.Index, template.Creator
 	if timeToLive < 0 {
 		return snapshot, errkind.Invalid.Errorf("the time to live is %s, expected at least 0", timeToLive)
 	}
 	var ownMemberCount int
 	err = request.runStep(ctx, func(ctx context.Context) (err error) {
-		ownMemberCount, err = h.checkNewSnapshot(ctx, request.Credentials, name, index)
+		ownMemberCount, err = h.checkNewSnapshot(ctx, creator, name, index)
 		return err
 	})
 	if err != nil {
@@ -128,10 +139,10 @@ func (h *History) CreatePathSnapshot(ctx context.Context, request Request, name 
 	}
 	if ownMemberCount+scope.getMemberCount() > maxScopeMembersPerUser {
 		return snapshot, errkind.TooLarge.Errorf("the snapshots of paths by user %q would have more than %d entries in all, which is the limit; delete one first",
-			request.Credentials.User, maxScopeMembersPerUser)
+			creator.User, maxScopeMembersPerUser)
 	}
 	err = request.runStep(ctx, func(ctx context.Context) (err error) {
-		snapshot, err = h.commitSnapshot(ctx, request.Credentials, name, pointer.RecordWrite{PinnedIndex: index, TimeToLive: timeToLive}, scope, values)
+		snapshot, err = h.commitSnapshot(ctx, creator, name, template.CreateTime, pointer.RecordWrite{PinnedIndex: index, TimeToLive: timeToLive}, scope, values)
 		return err
 	})
 	return snapshot, err
@@ -163,11 +174,11 @@ func (h *History) checkNewSnapshot(ctx context.Context, credentials *namespace.C
 }
 
 // commitSnapshot takes the PinnedIndex and TimeToLive from pin. scope is nil for the whole tree, and otherwise has scopeValues.
-func (h *History) commitSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, pin pointer.RecordWrite,
+func (h *History) commitSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, createTime time.Time, pin pointer.RecordWrite,
 	scope *snapshotScope, scopeValues []pointer.Scope,
 ) (Snapshot, error) {
 	value := snapshotValue{FormatVersion: snapshotFormatVersion, UID: credentials.UID, Author: credentials.User,
-		Groups: append([]uint32{credentials.GID}, credentials.Groups...), TimeToLive: pin.TimeToLive, Scope: scope}
+		Groups: append([]uint32{credentials.GID}, credentials.Groups...), TimeToLive: pin.TimeToLive, Scope: scope, CreateTime: createTime}
 	write := pin
 	if write.Key = snapshotKeyPrefix + name; scope != nil {
 		value.FormatVersion, write.PinnedIndex = pathSnapshotFormatVersion, 0
@@ -269,6 +280,16 @@ func hashRecordKey(key string) id.Identity {
 // returns the last known ones.
 func (h *History) ListSnapshots(ctx context.Context, prefix string) ([]Snapshot, error) {
 	snapshots, _, err := h.readSnapshots(ctx, prefix)
+	return snapshots, err
+}
+
+// ListCurrentSnapshots returns all snapshots, and fails without a ring majority.
+func (h *History) ListCurrentSnapshots(ctx context.Context) ([]Snapshot, error) {
+	records, err := h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix, false)
+	snapshots := make([]Snapshot, len(records))
+	for index := 0; index < len(records) && err == nil; index++ {
+		snapshots[index], err = decodeSnapshot(records[index])
+	}
 	return snapshots, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/backup/service"
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/id"
@@ -30,6 +31,7 @@ type Config struct {
 	Checker   *fsck.Checker
 	Purger    *purge.Purger
 	Quotas    *quota.Service
+	Backups   *service.Service
 	// CheckUpgraded fails while some node may be of a release that ignores checkouts, quotas and purges.
 	CheckUpgraded func(context.Context) error
 

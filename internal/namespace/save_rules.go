@@ -148,6 +148,21 @@ func (n *Namespace) ReadSaveRules(ctx context.Context) (*SaveRules, error) {
 	return rules, nil
 }
 
+// ReadSaveRulesRecord returns the value of the rules' ring record, which is empty while the defaults apply.
+func (n *Namespace) ReadSaveRulesRecord(ctx context.Context) ([]byte, error) {
+	records, err := n.Tree.Ring.ReadRecords(ctx, []string{saveRulesKey})
+	if err != nil {
+		return nil, err
+	}
+	return records[0].Value, nil
+}
+
+// CreateSaveRulesRecord stores a result of ReadSaveRulesRecord. It fails with errkind.Stale if the cluster has rules of its own.
+func (n *Namespace) CreateSaveRulesRecord(ctx context.Context, value []byte) error {
+	defer n.rules.loaded.Store(nil)
+	return n.commitRecords(ctx, pointer.RecordWrite{Key: saveRulesKey, Value: value})
+}
+
 // SetSaveRules replaces the cluster's rules. The caller checks that the user is an administrator.
 func (n *Namespace) SetSaveRules(ctx context.Context, rules SaveRules) error {
 	patterns := slices.Concat(rules.ScenePatterns, rules.DescriptorOnlyPatterns, rules.LogPatterns)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/archive"
+	"github.com/pumalo/pumalo/internal/backup/service"
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/capacity"
@@ -106,6 +107,7 @@ func (p *peer) start(ctx context.Context) error {
 		Checker:               fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
 		Purger:                purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
 		Quotas:                quotas,
+		Backups:               service.New(service.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
 		CheckUpgraded:         p.checkUpgraded,
 		Node:                  p,
 		ClusterID:             binary.BigEndian.Uint64(p.credentials.GetAuthorityKey()),

@@ -43,6 +43,9 @@ func (r *Root) DropLineageIfOversized() {
 	}
 }
 
+// DropLineage makes the file the first of its lineage.
+func (r *Root) DropLineage() { r.Xattrs = r.listOtherXattrs() }
+
 // listOtherXattrs returns Xattrs without the lineage. The caller must not modify the result.
 func (r *Root) listOtherXattrs() []Xattr {
 	if position, isFound := searchLineage(r.Xattrs); isFound {
