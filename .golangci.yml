@@ -220,6 +220,16 @@ linters:
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
+        backup-repository:
+          files: ["**/internal/backup/repository/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/backup/backuppb
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
         profile:
           files: ["**/internal/profile/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax

@@ -32,6 +32,8 @@ type PurgePlan struct {
 	KeptConflictPaths []string
 	// Snapshots lose a file or directory.
 	Snapshots []string
+	// BackupDestinations may keep the content until their backups are pruned.
+	BackupDestinations []BackupDestination
 
 	FileCount, DirectoryCount int64
 	// CurrentCount is the number of names that the current tree loses.
@@ -40,6 +42,12 @@ type PurgePlan struct {
 	// RecentVersionCount of the versions and conflicts need PurgeOptions.AcceptDataLoss.
 	RecentVersionCount int64
 	ByteCount          int64
+}
+
+// BackupDestination has backups of the cluster, oldest first. It can also have the remains of interrupted ones.
+type BackupDestination struct {
+	Name      string
+	BackupIDs []string
 }
 
 // PurgeResult describes a finished purge.
@@ -96,6 +104,9 @@ func decodePurgePlan(report *purgepb.Report) PurgePlan {
 		KeptConflictPaths: sliceutil.Map(report.KeptConflictPaths, decodePath),
 		FileCount:         report.FileCount, DirectoryCount: report.DirectoryCount, CurrentCount: report.CurrentCount, VersionCount: report.VersionCount,
 		ConflictCount: report.ConflictCount, RecentVersionCount: report.RecentVersionCount, ByteCount: report.ByteCount,
+		BackupDestinations: sliceutil.Map(report.BackupDestinations, func(destination *purgepb.BackupDestination) BackupDestination {
+			return BackupDestination{string(destination.Name), destination.BackupIds}
+		}),
 	}
 }
 

@@ -21,25 +21,31 @@ func init() { registerCommand(groupControl, newPurgeCommand) }
 const maxPrintedPaths = 20
 
 type purgeJSON struct {
-	IsPurged           bool              `json:"is_purged"`
-	Paths              []jsonName        `json:"paths"`
-	KeptPaths          []jsonName        `json:"kept_paths"`
-	OutsidePaths       []jsonName        `json:"outside_paths"`
-	RelatedPaths       []jsonName        `json:"related_paths"`
-	KeptConflictPaths  []jsonName        `json:"kept_conflict_paths"`
-	Snapshots          []jsonName        `json:"snapshots"`
-	FileCount          int64             `json:"file_count"`
-	DirectoryCount     int64             `json:"directory_count"`
-	CurrentCount       int64             `json:"current_count"`
-	VersionCount       int64             `json:"version_count"`
-	RecentVersionCount int64             `json:"recent_version_count"`
-	ConflictCount      int64             `json:"conflict_count"`
-	Bytes              int64             `json:"bytes"`
-	SharingFiles       []sharingFileJSON `json:"sharing_files"`
-	UnsavedCopyCount   int64             `json:"unsaved_copy_count"`
-	PeerCount          int64             `json:"peer_count"`
-	FailedPeerCount    int64             `json:"failed_peer_count"`
-	DeletedBytes       int64             `json:"deleted_bytes"`
+	IsPurged           bool                `json:"is_purged"`
+	Paths              []jsonName          `json:"paths"`
+	KeptPaths          []jsonName          `json:"kept_paths"`
+	OutsidePaths       []jsonName          `json:"outside_paths"`
+	RelatedPaths       []jsonName          `json:"related_paths"`
+	KeptConflictPaths  []jsonName          `json:"kept_conflict_paths"`
+	Snapshots          []jsonName          `json:"snapshots"`
+	FileCount          int64               `json:"file_count"`
+	DirectoryCount     int64               `json:"directory_count"`
+	CurrentCount       int64               `json:"current_count"`
+	VersionCount       int64               `json:"version_count"`
+	RecentVersionCount int64               `json:"recent_version_count"`
+	ConflictCount      int64               `json:"conflict_count"`
+	Bytes              int64               `json:"bytes"`
+	SharingFiles       []sharingFileJSON   `json:"sharing_files"`
+	UnsavedCopyCount   int64               `json:"unsaved_copy_count"`
+	PeerCount          int64               `json:"peer_count"`
+	FailedPeerCount    int64               `json:"failed_peer_count"`
+	DeletedBytes       int64               `json:"deleted_bytes"`
+	Backups            []purgedBackupsJSON `json:"backups"`
+}
+
+type purgedBackupsJSON struct {
+	Destination jsonName `json:"destination"`
+	IDs         []string `json:"ids"`
 }
 
 type sharingFileJSON struct {
@@ -58,6 +64,9 @@ func newPurgeJSON(result client.PurgeResult, isPurged bool) purgeJSON {
 			return sharingFileJSON{jsonName(file.Path), file.Version}
 		}),
 		result.UnsavedCopyCount, result.PeerCount, result.FailedPeerCount, result.DeletedBytes,
+		sliceutil.Map(result.BackupDestinations, func(destination client.BackupDestination) purgedBackupsJSON {
+			return purgedBackupsJSON{jsonName(destination.Name), append([]string{}, destination.BackupIDs...)}
+		}),
 	}
 }
 
@@ -161,6 +170,10 @@ func printPurgePlan(output io.Writer, plan client.PurgePlan) {
 	printNames(output, "To remove them, purge those paths too:", plan.OutsidePaths)
 	printNames(output, "It keeps these swap, backup and temporary files, whose history may have the content; purge them too:", plan.RelatedPaths)
 	printNames(output, "It keeps the conflicts at these paths, which may have the content, because it keeps a later save of their file:", plan.KeptConflictPaths)
+	for _, destination := range plan.BackupDestinations {
+		printLine(output, "The backups at %s may keep the content, until a new one is made and `pumalo backup prune` removes these:", formatName(destination.Name))
+		printNames(output, "", append(destination.BackupIDs, "any interrupted backup"))
+	}
 }
 
 func printPurgeResult(output io.Writer, result client.PurgeResult) {

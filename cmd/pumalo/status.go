@@ -7,12 +7,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/internal/health"
 )
 
 func init() { registerCommand(groupOperation, newStatusCommand) }
+
+// maxPrintedBackups limits the text to the newest paths and destinations.
+const maxPrintedBackups = 5
 
 func newStatusCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
@@ -43,6 +47,7 @@ peer answers, also if the report lists problems. Space is rounded by up to 1 GiB
 			printAlwaysOn(output, report.Storage)
 			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
 			printLine(output, "Archive:\t%s", formatArchive(report.Storage))
+			printBackupAges(output, report)
 			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d recreated, %d moving\n",
 				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.RecreatedBuckets, report.MovingBuckets)
 			if *shouldListPeers {
@@ -57,6 +62,21 @@ peer answers, also if the report lists problems. Space is rounded by up to 1 GiB
 func formatArchive(storage health.Storage) string {
 	archive := storage.Archive
 	return fmt.Sprintf("%s; %s unarchived, %s of fragments", archive.Describe(), formatSize(storage.UnarchivedBytes), formatSize(archive.FragmentBytes))
+}
+
+func printBackupAges(output io.Writer, report *health.Report) {
+	formatAge := func(backupTime time.Time) string { return humanize.Time(backupTime) + ", at " + formatTime(backupTime) }
+	switch {
+	case !report.AreBackupsKnown:
+		printLine(output, "Backup:\tunknown")
+	case report.LastBackupTime.IsZero():
+		printLine(output, "Backup:\tnone of the whole tree; see `pumalo backup --help`")
+	default:
+		printLine(output, "Backup:\t%s", formatAge(report.LastBackupTime))
+	}
+	for _, backup := range report.Backups[:min(len(report.Backups), maxPrintedBackups)] {
+		printLine(output, "\t%s to %s: %s", formatName(backup.Path), formatName(backup.Destination), formatAge(backup.Time))
+	}
 }
 
 func printRingStatus(output io.Writer, ring health.Ring) {

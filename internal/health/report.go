@@ -19,6 +19,20 @@ type Report struct {
 
 	HasLastGCFailed bool   `json:"last_gc_failed"`
 	OwnAddressError string `json:"own_address_error,omitempty"` // why the reporting peer does not reach itself
+
+	// LastBackupTime is that of the newest complete backup of the whole tree. It is zero if there is none, or unless AreBackupsKnown.
+	LastBackupTime  time.Time `json:"last_backup_time,omitzero"`
+	AreBackupsKnown bool      `json:"backups_known"`
+	// Backups has the newest complete one of each path at each destination. Only an administrator gets them.
+	Backups []Backup `json:"backups,omitempty"`
+}
+
+// Backup describes one backup of this cluster.
+type Backup struct {
+	Destination string    `json:"destination"`
+	ID          string    `json:"id"`
+	Path        string    `json:"path"`
+	Time        time.Time `json:"time"`
 }
 
 // Ring is the consensus ring as its reachable members describe it.

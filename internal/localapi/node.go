@@ -35,6 +35,7 @@ func (s *Server) handleGetStatus(ctx context.Context, caller *rpc.Caller, _ *loc
 	}
 	if !namespace.IsAdministrator(caller.UID) {
 		roundSpace(&report.Storage)
+		report.Backups = nil
 	}
 	encoded, err := json.Marshal(report)
 	return &localapipb.StatusResponse{ReportJson: encoded}, err

@@ -25,19 +25,29 @@ func (s *Server) decodePurgeRequest(ctx context.Context, caller *rpc.Caller, req
 }
 
 func (s *Server) handlePlanPurge(ctx context.Context, caller *rpc.Caller, message *localapipb.PurgeRequest) (*purgepb.Report, error) {
-	request, err := s.decodePurgeRequest(ctx, caller, message)
-	if err != nil {
-		return nil, err
-	}
-	return s.Purger.Plan(ctx, request)
+	return s.runPurgeStep(ctx, caller, message, s.Purger.Plan)
 }
 
 func (s *Server) handlePurge(ctx context.Context, caller *rpc.Caller, message *localapipb.PurgeRequest) (*purgepb.Report, error) {
+	return s.runPurgeStep(ctx, caller, message, s.Purger.Purge)
+}
+
+func (s *Server) runPurgeStep(ctx context.Context, caller *rpc.Caller, message *localapipb.PurgeRequest,
+	run func(context.Context, purge.Request) (*purgepb.Report, error),
+) (*purgepb.Report, error) {
 	request, err := s.decodePurgeRequest(ctx, caller, message)
 	if err != nil {
 		return nil, err
 	}
-	return s.Purger.Purge(ctx, request)
+	destinations, err := s.Backups.ListDestinations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report, err := run(ctx, request)
+	if err == nil {
+		report.BackupDestinations = destinations
+	}
+	return report, err
 }
 
 func (s *Server) handleListAudit(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.AuditLog, error) {

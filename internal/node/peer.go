@@ -110,7 +110,7 @@ func (p *peer) start(ctx context.Context) error {
 		Backups:               service.New(service.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
 		CheckUpgraded:         p.checkUpgraded,
 		Node:                  p,
-		ClusterID:             binary.BigEndian.Uint64(p.credentials.GetAuthorityKey()),
+		ClusterID:             p.getClusterID(),
 		SourceRecordDirectory: filepath.Join(p.config.DataDirectory, "sources"),
 		Logger:                p.logger,
 	}
@@ -149,6 +149,8 @@ func (p *peer) start(ctx context.Context) error {
 	}
 	return p.serveReloads()
 }
+
+func (p *peer) getClusterID() uint64 { return binary.BigEndian.Uint64(p.credentials.GetAuthorityKey()) }
 
 // newTicket returns none while the ring leader may be of a release without receipts.
 func (p *peer) newTicket() receipt.Ticket {

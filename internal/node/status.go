@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/archive"
+	"github.com/pumalo/pumalo/internal/backup/service"
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/health"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -40,6 +41,7 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			})
 			lastCycle, _ := p.collector.GetLastReport(ctx)
 			report.HasLastGCFailed = lastCycle.GetError() != ""
+			service.DescribeBackups(ctx, p.ring, p.getClusterID(), report)
 		}
 	})
 	queries.Go(func() {

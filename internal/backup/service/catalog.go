@@ -2,10 +2,16 @@ package service
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/backup/backuppb"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/health"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/purge/purgepb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // The ring has one record for each destination, from which status and purge learn of its backups. See docs/formats/records.md.
@@ -34,8 +40,37 @@ func (s *Service) PutCatalog(ctx context.Context, request *backuppb.PutCatalogRe
 	return err
 }
 
-// ListCatalogs returns the record of each destination that this cluster has written to or restored from.
-func ListCatalogs(ctx context.Context, ring pointer.Ring) ([]*backuppb.Catalog, error) {
+// DescribeBackups sets the fields of report about backups, unless the ring does not answer.
+func DescribeBackups(ctx context.Context, ring pointer.Ring, clusterID uint64, report *health.Report) {
+	catalogs, err := listCatalogs(ctx, ring)
+	report.AreBackupsKnown = err == nil
+	for _, catalog := range catalogs {
+		isListed := map[string]bool{}
+		for _, entry := range slices.Backward(catalog.Backups) {
+			newest := health.Backup{Destination: string(catalog.Destination), ID: entry.Id, Path: string(entry.Path), Time: time.Unix(0, entry.UnixNano)}
+			if entry.ClusterId != clusterID || entry.IsIncomplete || isListed[newest.Path] {
+				continue
+			}
+			if report.Backups, isListed[newest.Path] = append(report.Backups, newest), true; newest.Path == "/" && newest.Time.After(report.LastBackupTime) {
+				report.LastBackupTime = newest.Time
+			}
+		}
+	}
+	slices.SortFunc(report.Backups, func(a, b health.Backup) int { return b.Time.Compare(a.Time) })
+}
+
+// ListDestinations returns all known backups. Any may have a purged file, which can have been elsewhere before the retention period.
+func (s *Service) ListDestinations(ctx context.Context) ([]*purgepb.BackupDestination, error) {
+	ctx, cancel := context.WithTimeout(ctx, namespace.DefaultTimeout)
+	defer cancel()
+	catalogs, err := listCatalogs(ctx, s.tree.Ring)
+	return sliceutil.Map(catalogs, func(catalog *backuppb.Catalog) *purgepb.BackupDestination {
+		return &purgepb.BackupDestination{Name: catalog.Destination, BackupIds: sliceutil.Map(catalog.Backups, (*backuppb.CatalogEntry).GetId)}
+	}), err
+}
+
+// listCatalogs returns the record of each destination that this cluster has written to or restored from.
+func listCatalogs(ctx context.Context, ring pointer.Ring) ([]*backuppb.Catalog, error) {
 	records, err := ring.ListRecords(ctx, catalogKeyPrefix, false)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,8 @@ type Report struct {
 	OutsidePaths       [][]byte               `protobuf:"bytes,16,rep,name=outside_paths,json=outsidePaths,proto3" json:"outside_paths,omitempty"`                  // those paths
 	RelatedPaths       [][]byte               `protobuf:"bytes,17,rep,name=related_paths,json=relatedPaths,proto3" json:"related_paths,omitempty"`                  // of the swap, backup and temporary files that may have a purged file's content
 	KeptConflictPaths  [][]byte               `protobuf:"bytes,19,rep,name=kept_conflict_paths,json=keptConflictPaths,proto3" json:"kept_conflict_paths,omitempty"` // of the conflicts of purged files that stay with the file that replaced those
-	CommitIndex        uint64                 `protobuf:"varint,18,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`                    // of the tree that the plan describes
+	BackupDestinations []*BackupDestination   `protobuf:"bytes,20,rep,name=backup_destinations,json=backupDestinations,proto3" json:"backup_destinations,omitempty"`
+	CommitIndex        uint64                 `protobuf:"varint,18,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"` // of the tree that the plan describes
 	// The rest is set only by the purge itself.
 	SharingFiles     []*SharingFile `protobuf:"bytes,11,rep,name=sharing_files,json=sharingFiles,proto3" json:"sharing_files,omitempty"`
 	UnsavedCopyCount int64          `protobuf:"varint,12,opt,name=unsaved_copy_count,json=unsavedCopyCount,proto3" json:"unsaved_copy_count,omitempty"`
@@ -171,6 +172,13 @@ func (x *Report) GetKeptConflictPaths() [][]byte {
 	return nil
 }
 
+func (x *Report) GetBackupDestinations() []*BackupDestination {
+	if x != nil {
+		return x.BackupDestinations
+	}
+	return nil
+}
+
 func (x *Report) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
@@ -266,11 +274,64 @@ func (x *SharingFile) GetVersion() []byte {
 	return nil
 }
 
+// BackupDestination may keep what a purge removes, in these backups and in the remains of interrupted ones.
+type BackupDestination struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	BackupIds     []string               `protobuf:"bytes,2,rep,name=backup_ids,json=backupIds,proto3" json:"backup_ids,omitempty"` // oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupDestination) Reset() {
+	*x = BackupDestination{}
+	mi := &file_internal_purge_purgepb_purge_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupDestination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupDestination) ProtoMessage() {}
+
+func (x *BackupDestination) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_purge_purgepb_purge_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupDestination.ProtoReflect.Descriptor instead.
+func (*BackupDestination) Descriptor() ([]byte, []int) {
+	return file_internal_purge_purgepb_purge_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BackupDestination) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *BackupDestination) GetBackupIds() []string {
+	if x != nil {
+		return x.BackupIds
+	}
+	return nil
+}
+
 var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\fpumalo.purge\"\xe0\x05\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\fpumalo.purge\"\xb2\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1d\n" +
 	"\n" +
@@ -288,7 +349,8 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	" \x03(\fR\tkeptPaths\x12#\n" +
 	"\routside_paths\x18\x10 \x03(\fR\foutsidePaths\x12#\n" +
 	"\rrelated_paths\x18\x11 \x03(\fR\frelatedPaths\x12.\n" +
-	"\x13kept_conflict_paths\x18\x13 \x03(\fR\x11keptConflictPaths\x12!\n" +
+	"\x13kept_conflict_paths\x18\x13 \x03(\fR\x11keptConflictPaths\x12P\n" +
+	"\x13backup_destinations\x18\x14 \x03(\v2\x1f.pumalo.purge.BackupDestinationR\x12backupDestinations\x12!\n" +
 	"\fcommit_index\x18\x12 \x01(\x04R\vcommitIndex\x12>\n" +
 	"\rsharing_files\x18\v \x03(\v2\x19.pumalo.purge.SharingFileR\fsharingFiles\x12,\n" +
 	"\x12unsaved_copy_count\x18\f \x01(\x03R\x10unsavedCopyCount\x12\x1d\n" +
@@ -298,7 +360,11 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\rdeleted_bytes\x18\x0f \x01(\x03R\fdeletedBytes\";\n" +
 	"\vSharingFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\fR\aversionB1Z/github.com/pumalo/pumalo/internal/purge/purgepbb\x06proto3"
+	"\aversion\x18\x02 \x01(\fR\aversion\"F\n" +
+	"\x11BackupDestination\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
+	"\n" +
+	"backup_ids\x18\x02 \x03(\tR\tbackupIdsB1Z/github.com/pumalo/pumalo/internal/purge/purgepbb\x06proto3"
 
 var (
 	file_internal_purge_purgepb_purge_proto_rawDescOnce sync.Once
@@ -312,18 +378,20 @@ func file_internal_purge_purgepb_purge_proto_rawDescGZIP() []byte {
 	return file_internal_purge_purgepb_purge_proto_rawDescData
 }
 
-var file_internal_purge_purgepb_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_purge_purgepb_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_purge_purgepb_purge_proto_goTypes = []any{
-	(*Report)(nil),      // 0: pumalo.purge.Report
-	(*SharingFile)(nil), // 1: pumalo.purge.SharingFile
+	(*Report)(nil),            // 0: pumalo.purge.Report
+	(*SharingFile)(nil),       // 1: pumalo.purge.SharingFile
+	(*BackupDestination)(nil), // 2: pumalo.purge.BackupDestination
 }
 var file_internal_purge_purgepb_purge_proto_depIdxs = []int32{
-	1, // 0: pumalo.purge.Report.sharing_files:type_name -> pumalo.purge.SharingFile
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: pumalo.purge.Report.backup_destinations:type_name -> pumalo.purge.BackupDestination
+	1, // 1: pumalo.purge.Report.sharing_files:type_name -> pumalo.purge.SharingFile
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_purge_purgepb_purge_proto_init() }
@@ -337,7 +405,7 @@ func file_internal_purge_purgepb_purge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_purge_purgepb_purge_proto_rawDesc), len(file_internal_purge_purgepb_purge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
