@@ -35,7 +35,7 @@ type Destination struct {
 	// Name is a directory, or s3://BUCKET/PREFIX. S3 takes its endpoint, region and credentials from the AWS SDK's environment
 	// variables and files, such as AWS_ENDPOINT_URL and AWS_ACCESS_KEY_ID.
 	Name string
-	// KeyFile has one age X25519 identity.
+	// KeyFile has one age identity.
 	KeyFile string
 }
 

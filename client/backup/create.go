@@ -113,7 +113,7 @@ func (c *creator) createLocked(ctx context.Context, store *repository.Repository
 		err = putCatalog(ctx, c.peer, store, manifests, true)
 	}
 	if err != nil {
-		return fmt.Errorf("backup %s is stored, but the cluster has not recorded it: %v", c.manifest.Id, err)
+		return errkind.Internal.Errorf("backup %s is stored, but the cluster has not recorded it: %w", c.manifest.Id, err)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/backup/backuppb"
 	"github.com/pumalo/pumalo/internal/backup/repository"
@@ -183,7 +184,7 @@ func extendChain(ctx context.Context, reader *repository.Reader, chain []*backup
 		if entry == nil {
 			return nil, err
 		}
-		chain = append(chain[:len(chain):len(chain)], entry)
+		chain = append(slices.Clip(chain), entry)
 	}
 	return chain, nil
 }

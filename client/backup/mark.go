@@ -91,7 +91,8 @@ func (w *markWalk) markListing(ctx context.Context, treePath string, hash []byte
 		if err != nil {
 			return false, err
 		}
-		areAllIntact, isIntact := true, true
+		var isIntact bool
+		areAllIntact := true
 		for index := 0; err == nil && index < len(listing.Pages); index++ {
 			isIntact, err = w.markListing(ctx, treePath, listing.Pages[index])
 			areAllIntact = areAllIntact && isIntact

@@ -86,8 +86,8 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 	addGauge("free_bytes", "Bytes that the peers still accept.", float64(report.FreeBytes))
 	addGauge("unarchived_bytes", "Bytes of the blocks that have only their whole copies so far.", float64(report.UnarchivedBytes))
 	addGauge("fragment_bytes", "Bytes of the archive's fragments.", float64(report.Archive.FragmentBytes))
-	if !report.LastBackupTime.IsZero() {
-		addGauge("last_backup_timestamp_seconds", "When the newest complete backup of the whole tree started.", float64(report.LastBackupTime.Unix()))
+	if report.AreBackupsKnown {
+		addGauge("last_backup_timestamp_seconds", "When the newest complete backup of the whole tree started, or 0.", float64(max(report.LastBackupTime.Unix(), 0)))
 	}
 	problems := factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "problems", Help: "Problems that `pumalo status` lists."}, []string{"severity"})
 	for _, severity := range []health.Severity{health.Critical, health.Warning} {

@@ -76,6 +76,6 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot renew its certificate. Check the ring members' clocks."}
       - alert: PumaloBackupOverdue
-        expr: time() - max(pumalo_cluster_last_backup_timestamp_seconds) > 2 * 86400
+        expr: time() - max(pumalo_cluster_last_backup_timestamp_seconds > 0) > 2 * 86400
         labels: {severity: warning}
         annotations: {summary: "The newest backup of the whole tree is over two days old. `journalctl -u pumalo-backup` shows why."}

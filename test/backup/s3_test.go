@@ -57,7 +57,7 @@ func TestS3(t *testing.T) {
 	sh = sh.WithVariable("D", "s3://"+bucketName+"/studio/nightly/ --key-file "+sh.Directory+"/key")
 	sh.AssertFailure(`pumalo backup list $D`, 5, "is not a backup destination")
 	sh.MustRun(buildShow + `; head -c 20M /dev/urandom >deleted; pumalo backup create $D; rm deleted; pumalo snapshot create first; echo edited >small`)
-	require.Less(t, createBackup(sh, "").AddedBytes, 10_000)
+	require.Less(t, createBackup(sh, "").AddedBytes, 30_000)
 	sh.AssertFailure(`AWS_SECRET_ACCESS_KEY=wrong pumalo backup list $D`, 1, "403")
 	sh.MustRun(`pumalo backup list s3://` + bucketName + `/studio/nightly --key-file key; pumalo backup prune $D --keep-last 1; pumalo backup verify $D`)
 	expected := describe(sh, `$A`)

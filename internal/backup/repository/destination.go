@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -111,7 +110,7 @@ func (d *destination) describeError(verb, key string, err error) error {
 	case errno == syscall.EIO && verb == "read":
 		return errkind.Corrupt.Errorf("read %q: %w", name, err)
 	}
-	return fmt.Errorf("%s %q: %v", verb, name, err)
+	return errkind.Internal.Errorf("%s %q: %w", verb, name, err)
 }
 
 // putObject fails with errkind.Exists if mustBeNew is set and key is in use.
@@ -145,7 +144,10 @@ func (d *destination) syncDirectory(prefix string) error {
 	if !d.isDirectory {
 		return nil
 	}
-	return cmp.Or(atomicfile.SyncDirectory(vfs.Default, filepath.Join(d.Name, prefix)), atomicfile.SyncDirectory(vfs.Default, d.Name))
+	if err := atomicfile.SyncDirectory(vfs.Default, filepath.Join(d.Name, prefix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return atomicfile.SyncDirectory(vfs.Default, d.Name)
 }
 
 // readObject reads to the end if length is negative. The result is short if the object is.

@@ -30,7 +30,8 @@ const (
 
 // codec compresses and encrypts under one key. It is safe for concurrent use.
 type codec struct {
-	identity *age.X25519Identity
+	identity  age.Identity
+	recipient age.Recipient
 	// macKey keeps anyone who has learned the public key from forging an object.
 	macKey  [32]byte
 	encoder *zstd.Encoder
@@ -53,11 +54,15 @@ func readKeyFile(keyPath string) (*codec, error) {
 			lines = append(lines, strings.ToUpper(line))
 		}
 	}
-	c := &codec{}
-	if c.identity, err = age.ParseX25519Identity(strings.Join(lines, "")); err != nil { // Its text can quote the key.
-		return nil, errkind.Invalid.Errorf("the key file %q is not valid: expected one line that starts with AGE-SECRET-KEY-1 and has a correct checksum", keyPath)
+	c, secret := &codec{}, strings.Join(lines, "")
+	if hybrid, err := age.ParseHybridIdentity(secret); err == nil {
+		c.identity, c.recipient = hybrid, hybrid.Recipient()
+	} else if classic, err := age.ParseX25519Identity(secret); err == nil {
+		c.identity, c.recipient = classic, classic.Recipient()
+	} else { // The text of err can quote the key.
+		return nil, errkind.Invalid.Errorf("the key file %q is not valid: expected one line that starts with AGE-SECRET-KEY- and has a correct checksum", keyPath)
 	}
-	blake3.DeriveKey(c.macKey[:], macContext, []byte(c.identity.String()))
+	blake3.DeriveKey(c.macKey[:], macContext, []byte(secret))
 	c.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(SegmentBytes),
 		zstd.WithEncoderConcurrency(Concurrency))
 	if err == nil {
@@ -73,7 +78,7 @@ func createKeyFile(keyPath string) (err error) {
 			err = fmt.Errorf("create the key file %q: %w", keyPath, err)
 		}
 	}()
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return err
 	}
@@ -92,8 +97,8 @@ func createKeyFile(keyPath string) (err error) {
 // encrypt returns an age file that contains one Zstandard frame.
 func (c *codec) encrypt(plaintext []byte) ([]byte, error) {
 	compressed := c.encoder.EncodeAll(plaintext, make([]byte, 0, len(plaintext)+1024))
-	output := bytes.NewBuffer(make([]byte, 0, len(compressed)+len(compressed)/2048+512))
-	writer, err := age.Encrypt(output, c.identity.Recipient())
+	output := bytes.NewBuffer(make([]byte, 0, len(compressed)+len(compressed)/2048+2048))
+	writer, err := age.Encrypt(output, c.recipient)
 	if err != nil {
 		return nil, err
 	}

@@ -1,13 +1,13 @@
 package repository
 
 import (
-	"fmt"
 	"hash/maphash"
 	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -58,7 +58,7 @@ type table struct {
 func newTable(slotCount int) (_ *table, err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("create the block index in %q, which TMPDIR selects: %v", os.TempDir(), err)
+			err = errkind.Internal.Errorf("create the block index in %q, which TMPDIR selects: %w", os.TempDir(), err)
 		}
 	}()
 	file, err := os.CreateTemp("", "pumalo-backup-index-")
