@@ -114,8 +114,8 @@ func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) oper
 	}
 }
 
-// startNextBatch lets the operations that have queued behind b be stored. next is the version that b is about to commit, or zero.
-func (n *Namespace) startNextBatch(b *directoryBatch, next id.Version) {
+// startNextBatch lets the operations that have queued behind b be stored. next is as in batchTable.endStoring.
+func (n *Namespace) startNextBatch(b *directoryBatch, next *id.Version) {
 	if successor := n.batches.endStoring(b, next); successor != nil {
 		n.background.Go(func() {
 			deadline := time.Now().Add(DefaultTimeout)
@@ -151,7 +151,7 @@ func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operati
 	change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
 		change.WaitsForBlocks = predecessor != nil || len(operations) > 1 // Operations gather meanwhile.
 		change.Merger = n.owned.getMerger(b.directory)
-		if predecessor != nil {
+		if predecessor != nil && !predecessor.next.IsZero() {
 			change.AssumeVersion(b.directory, predecessor.next)
 		}
 		change.BeforeCommit = func() error {
@@ -160,10 +160,10 @@ func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operati
 				return err
 			}
 			timer.startPhase(phaseCommit)
-			if predecessor != nil && !predecessor.hasCommittedNext {
+			if predecessor != nil && !predecessor.hasCommittedNext && !predecessor.next.IsZero() {
 				return tree.ErrRetry
 			}
-			n.startNextBatch(b, change.GetResult(b.directory).Pointer.Version)
+			n.startNextBatch(b, new(change.GetResult(b.directory).Pointer.Version))
 			return nil
 		}
 		n.applyBatch(ctx, change, operations)
@@ -181,7 +181,7 @@ func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operati
 // runBatch finishes every operation of b.
 func (n *Namespace) runBatch(ctx context.Context, b *directoryBatch) {
 	n.commitOperations(ctx, b, b.operations)
-	n.startNextBatch(b, id.Version{})
+	n.startNextBatch(b, nil)
 	n.batches.finish(b)
 }
 
@@ -258,7 +258,7 @@ func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch [
 		if !slices.ContainsFunc(batch, (*pendingOperation).preventsMerge) {
 			change.AllowMerges()
 		}
-		preloadTargets(ctx, change, batch)
+		n.preloadTargets(ctx, change, batch)
 	}
 	for _, pending := range batch {
 		if pending.result = (operationResult{err: filelock.ErrSessionLost}); !pending.lockSession.IsLost() {
@@ -283,17 +283,24 @@ func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch [
 }
 
 // preloadTargets loads the nodes that a batch names in one request. Each operation meets any error again by itself.
-func preloadTargets(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
+func (n *Namespace) preloadTargets(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
 	directory, err := change.Load(ctx, id.Identity(batch[0].operation.Directory))
 	if err != nil {
 		return
 	}
-	var identities []id.Identity
+	names := make([]string, 0, 2*len(batch))
 	for _, pending := range batch {
-		for _, name := range [][]byte{pending.operation.Name, pending.operation.SourceName} {
-			if entry, err := change.LookupEntry(ctx, directory, string(name)); err == nil && !entry.Identity.IsZero() {
-				identities = append(identities, entry.Identity)
-			}
+		if names = append(names, string(pending.operation.Name)); len(pending.operation.SourceName) > 0 {
+			names = append(names, string(pending.operation.SourceName))
+		}
+	}
+	if !directory.IsDirectory() || n.Tree.Versions.PreloadEntries(ctx, directory.Root.Content, names) != nil {
+		return
+	}
+	var identities []id.Identity
+	for _, name := range names {
+		if entry, err := change.LookupEntry(ctx, directory, name); err == nil && !entry.Identity.IsZero() {
+			identities = append(identities, entry.Identity)
 		}
 	}
 	_ = change.Preload(ctx, identities)

@@ -100,17 +100,18 @@ func (t *batchTable) add(directory id.Identity, pending *pendingOperation) (*dir
 	return queue.takeBatch(directory), nil
 }
 
-// endStoring records that b is about to commit next, which is zero if it leaves the directory as it is. It returns the
+// endStoring records that b is about to commit next, which is zero if it leaves the directory as it is, or nil if b
+// commits nothing. Even a batch of refusals precedes the next, because after a conflict it may change the directory. It returns the
 // following batch for the caller to run, if operations are waiting. Only the first call for b has an effect.
-func (t *batchTable) endStoring(b *directoryBatch, next id.Version) *directoryBatch {
+func (t *batchTable) endStoring(b *directoryBatch, next *id.Version) *directoryBatch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	queue := t.queues[b.directory]
 	if queue == nil || queue.storing != b {
 		return nil
 	}
-	if queue.storing = nil; !next.IsZero() {
-		b.next, queue.committing = next, b
+	if queue.storing = nil; next != nil {
+		b.next, queue.committing = *next, b
 	}
 	return queue.takeBatch(b.directory)
 }

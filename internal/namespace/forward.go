@@ -136,6 +136,7 @@ func (n *Namespace) callOwner(ctx context.Context, address string, timeout time.
 		return operationResult{}, err
 	}
 	n.batches.markContended(id.Identity(operation.Directory))
+	n.offerToReplace(id.Identity(operation.Directory), address, reply.StolenShare)
 	if root := keptRoots[string(reply.Node.GetStoredVersion())]; root != nil {
 		reply.Node.Root = root.Encode()
 	}
@@ -195,7 +196,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	if time.Since(startTime) > renewalInterval { // After a long wait the directory is still contended.
 		n.observeOrigin(directory, caller.Name)
 	}
-	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
+	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory), StolenShare: n.GetStolenShare()}
 	if result.err != nil {
 		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
 	} else {

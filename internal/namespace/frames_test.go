@@ -2,12 +2,14 @@ package namespace_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,11 +22,17 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/simnet"
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
+
+// The model counts the frames that end after modelWarmUp, in which the writers find an owner.
+const modelWarmUp = 1500 * time.Millisecond
+
+const modelNameFormat = "shot-0420-beauty.%04d.%06d.exr"
 
 var (
 	modelPeerCount    = flag.Int("frames.peers", 0, "run TestFrameModel with this many peers")
@@ -32,6 +40,9 @@ var (
 	modelDuration     = flag.Duration("frames.duration", 5*time.Second, "the simulated time for which frames are started")
 	modelPause        = flag.Duration("frames.pause", 0, "the mean pause before each frame of a writer")
 	modelStutterDelay = flag.Duration("frames.stutter", 0, "the delay that each message of a changing 2% of the peers gets")
+	modelSlowShare    = flag.Float64("frames.slow", 0, "the share of the peers whose messages always get a random delay of up to 20 ms")
+	modelLinkRate     = flag.Float64("frames.mbit", 0, "the rate of each peer's link in Mbit/s, with a handshake for each connection; 0 means no limit")
+	modelEarlierCount = flag.Int("frames.earlier", 0, "the names that each writer has in the directory at the start")
 )
 
 // lookUp reads name as the mount does, and returns its node.
@@ -96,6 +107,40 @@ func loadLocations(t *testing.T, cluster *namespacetest.Cluster) {
 	}
 }
 
+// addEarlierNames adds nameCount names for each of writerCount writers. They lead to no file.
+func addEarlierNames(t *testing.T, peer *namespace.Namespace, directory id.Identity, writerCount, nameCount int) {
+	_, _, err := peer.Tree.Update(t.Context(), func(change *tree.Change) error {
+		node, err := change.Load(t.Context(), directory)
+		for index := 0; index < nameCount*writerCount && err == nil; index++ {
+			name := fmt.Sprintf(modelNameFormat, index%writerCount, index/writerCount)
+			change.SetEntry(node, version.Entry{Name: name, Identity: id.NewIdentity(), Kind: version.KindFile})
+		}
+		return err
+	})
+	require.NoError(t, err)
+}
+
+// sumCounters returns the sums over all peers of the counters whose names have prefix, by the rest of the name or the first label.
+func sumCounters(t *testing.T, cluster *namespacetest.Cluster, prefix string) map[string]float32 {
+	sums := map[string]float32{}
+	for _, registry := range cluster.Metrics {
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		for _, family := range families {
+			for _, metric := range family.Metric {
+				key, hasPrefix := strings.CutPrefix(family.GetName(), prefix)
+				if len(metric.Label) > 0 {
+					key = metric.Label[0].GetValue()
+				}
+				if hasPrefix {
+					sums[key] += float32(metric.GetCounter().GetValue())
+				}
+			}
+		}
+	}
+	return sums
+}
+
 // countCalls returns the messages that peers have sent, by method. Requests and responses both count.
 func countCalls(cluster *namespacetest.Cluster) map[string]uint64 {
 	counts := map[string]uint64{}
@@ -114,9 +159,17 @@ func TestFrameModel(t *testing.T) {
 		testenv.SkipOptional(t, "the model needs -frames.peers")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: *modelPeerCount})
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The links deliver their last messages.
+		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: *modelPeerCount, MemberCount: 5})
 		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory).Identity
+		addEarlierNames(t, cluster.Namespaces[0], directory, *modelPeerCount, *modelEarlierCount)
 		loadLocations(t, cluster)
+		if bytesPerSecond := *modelLinkRate * 1e6 / 8; bytesPerSecond > 0 {
+			cluster.Network.EnableLinkRates(simnet.RateOptions{DialDelay: 8 * time.Millisecond, Resolution: 250 * time.Microsecond})
+			for _, peer := range cluster.Peers {
+				peer.Endpoint.SetLinks(simnet.Links{UplinkBytesPerSecond: bytesPerSecond, DownlinkBytesPerSecond: bytesPerSecond})
+			}
+		}
 		cluster.Network.SetConditions(simnet.Conditions{MinimumDelay: 1500 * time.Microsecond, MaximumDelay: 2500 * time.Microsecond})
 		ctx, cancel := context.WithCancel(t.Context())
 		var stutter, writers sync.WaitGroup
@@ -127,7 +180,15 @@ func TestFrameModel(t *testing.T) {
 				}
 			}
 		})
+		stutter.Go(func() {
+			for isRunning := *modelSlowShare > 0; isRunning; isRunning = goroutine.Sleep(ctx, 20*time.Millisecond) {
+				for _, peer := range cluster.Peers[len(cluster.Peers)-int(*modelSlowShare*float64(len(cluster.Peers))):] {
+					peer.Endpoint.SetDelay(rand.N(20 * time.Millisecond))
+				}
+			}
+		})
 		var mutex sync.Mutex
+		var frameCount int
 		var latencies []time.Duration
 		startTime, startCounts := time.Now(), countCalls(cluster)
 		for peerIndex, peer := range cluster.Namespaces {
@@ -142,26 +203,32 @@ func TestFrameModel(t *testing.T) {
 					}
 					time.Sleep(pause)
 					frameTime := time.Now()
-					assert.NoError(t, saveFrame(t.Context(), peer, directory, fmt.Sprintf("beauty.%04d.%04d.exr", peerIndex, index)))
+					assert.NoError(t, saveFrame(t.Context(), peer, directory, fmt.Sprintf(modelNameFormat, peerIndex, *modelEarlierCount+index)))
 					mutex.Lock()
-					latencies = append(latencies, time.Since(frameTime))
+					if frameCount++; time.Since(startTime) > modelWarmUp && time.Since(startTime) <= *modelDuration {
+						latencies = append(latencies, time.Since(frameTime))
+					}
 					mutex.Unlock()
 				}
 			})
 		}
 		writers.Wait()
-		elapsed, counts, frameCount := time.Since(startTime), countCalls(cluster), len(latencies)
+		counts := countCalls(cluster)
 		cancel()
 		stutter.Wait()
-		require.EqualValues(t, 2*frameCount, resolveNode(t, cluster.Namespaces[0], "frames").Root.Content.Size)
+		require.EqualValues(t, 2*frameCount+*modelEarlierCount**modelPeerCount, resolveNode(t, cluster.Namespaces[0], "frames").Root.Content.Size)
 		slices.Sort(latencies)
-		report := fmt.Sprintf("%.0f frames/s, p50 %v, p99 %v; messages for each frame:", float64(frameCount)/elapsed.Seconds(),
-			latencies[frameCount/2].Round(time.Millisecond), latencies[frameCount*99/100].Round(time.Millisecond))
+		report := fmt.Sprintf("%.0f frames/s, p50 %v, p99 %v; messages for each frame:", float64(len(latencies))/(*modelDuration-modelWarmUp).Seconds(),
+			latencies[len(latencies)/2].Round(time.Millisecond), latencies[len(latencies)*99/100].Round(time.Millisecond))
 		for _, method := range slices.Sorted(maps.Keys(counts)) {
 			if share := float64(counts[method]-startCounts[method]) / float64(frameCount); share >= 0.5 {
 				report += fmt.Sprintf(" %s %.1f", method, share)
 			}
 		}
-		t.Log(report)
+		busiest := slices.MaxFunc(cluster.Peers, func(first, second *replicationtest.Peer) int {
+			return cmp.Compare(first.Endpoint.GetTraffic().SentMessages, second.Endpoint.GetTraffic().SentMessages)
+		}).Endpoint.GetTraffic()
+		t.Logf("%s; the busiest peer sent %.1f messages and %d bytes for each", report, float64(busiest.SentMessages)/float64(frameCount), busiest.SentBytes/uint64(frameCount))
+		t.Logf("frames/s: the sums of the batches' seconds and attempts: %v", sumCounters(t, cluster, "pumalo_directory_batch_"))
 	})
 }

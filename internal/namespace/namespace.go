@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -37,6 +38,8 @@ type Config struct {
 	DefersCreates func() bool
 	// GetLoad returns the pointer.DirectoryClaim.Load of this machine. Nil means zero.
 	GetLoad func() float32
+	// GetStolenShare is slowness.StealMeter.GetStolenShare. Nil means zero.
+	GetStolenShare func() float32
 	// RepeatErasure is gc.Collector.RepeatErasure. Nil means that nothing is erased.
 	RepeatErasure func(context.Context) error
 	Logger        *slog.Logger
@@ -68,6 +71,7 @@ type Namespace struct {
 	// one to commit an operation on it.
 	failedOwners, origins *otter.Cache[id.Identity, peerObservation]
 	claims                singleflight.Group
+	nextOfferTime         atomic.Int64 // see offerToReplace, in Unix nanoseconds
 	owned                 ownedDirectories
 	// forwardedRequests has a key for the pointer.RequestID of each operation that this peer is batching for another.
 	forwardedRequests sync.Map
@@ -86,6 +90,9 @@ func New(config Config) *Namespace {
 	if config.GetLoad == nil {
 		config.GetLoad = func() float32 { return 0 }
 	}
+	if config.GetStolenShare == nil {
+		config.GetStolenShare = func() float32 { return 0 }
+	}
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, failedOwners: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.Policy = policy.New(config.Tree, config.Metrics)
@@ -99,6 +106,7 @@ func New(config Config) *Namespace {
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
+	rpc.Handle(config.Transport, storeBlocksMethod, n.handleStoreBlocks)
 	rpc.Handle(config.Transport, recallMethod, n.handleRecall)
 	return n
 }

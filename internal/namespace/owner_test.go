@@ -156,6 +156,30 @@ func TestLeastLoadedOriginReplacesASilentOwner(t *testing.T) {
 	})
 }
 
+func TestOriginOnAQuietHostReplacesAnOwnerOnAContendedOne(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
+		var quiet atomic.Pointer[namespace.Namespace]
+		for _, peer := range cluster.Namespaces {
+			peer.GetStolenShare = func() float32 {
+				if peer == quiet.Load() {
+					return 0.05
+				}
+				return 0.6
+			}
+		}
+		createForTwoSeconds := func() {
+			for startTime := time.Now(); time.Since(startTime) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
+				d.createOnEach(t, d.origins[:5], time.Now().Format(time.StampMicro))
+			}
+		}
+		createForTwoSeconds()
+		require.Equal(t, d.owner.Transport.Address(), getOwner(t, d.origins[0], d.identity), "all hosts are alike")
+		quiet.Store(d.origins[2])
+		createForTwoSeconds()
+		require.Equal(t, d.origins[2].Transport.Address(), getOwner(t, d.origins[0], d.identity))
+	})
+}
+
 func TestLastWriterCommitsByItself(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		for index := range 60 {

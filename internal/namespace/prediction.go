@@ -44,7 +44,7 @@ func (n *Namespace) addPrediction(ctx context.Context, operation *namespacepb.Op
 	operation.Epoch = min(operation.Epoch, uint32(upload.GetEpoch()))
 	for _, root := range roots {
 		operation.StoredRoots = append(operation.StoredRoots,
-			&namespacepb.StoredRoot{Identity: root.Identity[:], Version: root.Version[:], ChangeUnixNano: root.ChangeTime.UnixNano()})
+			&namespacepb.StoredRoot{Identity: root.Identity[:], Version: root.Version[:], ChangeUnixNano: root.ChangeTime.UnixNano(), Nonce: root.Nonce})
 	}
 	return upload
 }
@@ -102,7 +102,7 @@ func (n *Namespace) refreshHints(ctx context.Context, operation *namespacepb.Ope
 
 func useStoredRoots(change *tree.Change, operation *namespacepb.Operation) {
 	for _, encoded := range operation.StoredRoots {
-		stored := tree.StoredRoot{ChangeTime: time.Unix(0, encoded.ChangeUnixNano)}
+		stored := tree.StoredRoot{ChangeTime: time.Unix(0, encoded.ChangeUnixNano), Nonce: encoded.Nonce}
 		copy(stored.Identity[:], encoded.Identity)
 		copy(stored.Version[:], encoded.Version)
 		change.UseStoredRoot(stored)

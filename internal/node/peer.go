@@ -37,6 +37,7 @@ import (
 	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/ring/seal"
+	"github.com/pumalo/pumalo/internal/ring/slowness"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
@@ -83,6 +84,7 @@ func (p *peer) start(ctx context.Context) error {
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
 		GetLoad:        getLoadPerCore,
+		GetStolenShare: new(slowness.StealMeter).GetStolenShare,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
 		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, ReadParts: p.ring.ReadParts, NeedsLease: p.ring.NeedsLease, PrefetchNames: p.ring.PrefetchNames, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
 			RecordsFileParents: p.recordsFileParents, RecordsLinks: p.recordsLinks, SeenIndexes: p.seenIndexes,

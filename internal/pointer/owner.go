@@ -16,6 +16,8 @@ type DirectoryClaim struct {
 	Nominee string
 	// Load is the number of runnable threads for each core. The leader prefers the lowest.
 	Load float32
+	// SlowerOwner, if not empty, is the address of an owner whose machine is much slower than this one.
+	SlowerOwner string
 	// IsRenewal states that this peer is committing others' changes, and IsSlow that they wait long.
 	IsRenewal, IsSlow bool
 }

@@ -53,6 +53,9 @@ func (s *Service) NewUpload(epoch id.Epoch) storage.Upload {
 // FindNonce calls [upload.Uploader.FindNonce].
 func (s *Service) FindNonce(block []byte) uint32 { return s.uploader.FindNonce(block) }
 
+// CacheBlock calls [upload.Uploader.CacheBlock].
+func (s *Service) CacheBlock(data []byte) { s.uploader.CacheBlock(data) }
+
 // UncorkAll calls [upload.Uploader.UncorkAll].
 func (s *Service) UncorkAll(uploads []storage.Upload) { s.uploader.UncorkAll(uploads) }
 

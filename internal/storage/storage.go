@@ -19,6 +19,8 @@ type Blocks interface {
 	FindNonce(block []byte) uint32
 	// UncorkAll is Upload.Uncork without a ticket, for results of NewUpload. Each holder gets its share of all in one request.
 	UncorkAll(uploads []Upload)
+	// CacheBlock takes ownership of a durable block that another peer has stored for this one, and keeps it in memory as an upload would.
+	CacheBlock(data []byte)
 	// FindHolders returns, for each hash, the peers that confirm a stored copy.
 	FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error)
 	// FindLost reports, for each hash, whether the holders of its bucket confirm that no peer has the block.

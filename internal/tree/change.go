@@ -44,13 +44,14 @@ type Change struct {
 	// Merger, if not nil, shortens the log of its directory in the background, so that the change stores only that directory's root.
 	Merger *LogMerger
 
-	snapshot  *Snapshot
-	drafts    map[id.Identity]*draft
-	order     []*draft
-	upload    storage.Upload   // the blocks that the change itself stores
-	uploads   []storage.Upload // every upload that must be durable before the commit
-	guards    map[string]Guard // by record key
-	isSteered bool             // see steerRoot
+	snapshot     *Snapshot
+	drafts       map[id.Identity]*draft
+	order        []*draft
+	upload       storage.Upload   // the blocks that the change itself stores
+	uploads      []storage.Upload // every upload that must be durable before the commit
+	guards       map[string]Guard // by record key
+	isSteered    bool             // see steerRoot
+	isPrediction bool             // of StoreRoots
 	// storedRoots has what UseStoredRoot was given.
 	storedRoots map[id.Identity]StoredRoot
 	// lookedUpNames is nil unless AllowMerges was called.

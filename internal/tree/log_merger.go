@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
@@ -15,13 +17,20 @@ import (
 // logMergeTimeout bounds the fetches and stores of one merge.
 const logMergeTimeout = 10 * time.Second
 
+// remoteBlockCount is the number of a merge's blocks in one call of RemoteStore. The owner stores a smaller merge itself.
+const remoteBlockCount = 24
+
+// RemoteStore has another peer store blocks. It returns nil once each has three synced copies with the stamp epoch.
+type RemoteStore func(ctx context.Context, epoch id.Epoch, blocks [][]byte) error
+
 // LogMerger merges the log of a directory that this peer changes without pause. It stores one merge at a time, and a
 // later change commits that once its blocks are durable. It is safe for concurrent use.
 type LogMerger struct {
-	tree      *Tree
-	directory id.Identity
-	lifetime  context.Context
-	stop      context.CancelFunc
+	tree          *Tree
+	directory     id.Identity
+	storeRemotely RemoteStore
+	lifetime      context.Context
+	stop          context.CancelFunc
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -35,6 +44,7 @@ type LogMerger struct {
 type storedMerge struct {
 	*version.LogMerge
 	upload storage.Upload
+	epoch  id.Epoch // the stamp of the blocks that are not in upload
 }
 
 func (m *storedMerge) closeUpload() {
@@ -44,8 +54,8 @@ func (m *storedMerge) closeUpload() {
 }
 
 // NewLogMerger returns a merger for the changes of directory. The caller closes it.
-func (t *Tree) NewLogMerger(directory id.Identity) *LogMerger {
-	m := &LogMerger{tree: t, directory: directory, inUse: map[*Change]*storedMerge{}}
+func (t *Tree) NewLogMerger(directory id.Identity, storeRemotely RemoteStore) *LogMerger {
+	m := &LogMerger{tree: t, directory: directory, storeRemotely: storeRemotely, inUse: map[*Change]*storedMerge{}}
 	m.lifetime, m.stop = context.WithCancel(context.Background())
 	return m
 }
@@ -98,9 +108,11 @@ func (m *LogMerger) prepareMerge(content version.Content, after string) {
 	ctx, cancel := context.WithTimeout(m.lifetime, logMergeTimeout)
 	defer cancel()
 	upload := m.tree.NewUpload()
-	merge, err := m.tree.Versions.PrepareMerge(ctx, upload, content, after)
+	var collector blockCollector
+	epoch := upload.GetEpoch()
+	merge, err := m.tree.Versions.PrepareMerge(ctx, &collector, content, after)
 	if err == nil {
-		err = upload.Wait(ctx)
+		err = m.storeBlocks(ctx, upload, epoch, collector.blocks)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -108,7 +120,42 @@ func (m *LogMerger) prepareMerge(content version.Content, after string) {
 		upload.Close() // A later change starts another merge, or meets the error itself once the log is full.
 		return
 	}
-	m.ready, m.lastName = &storedMerge{merge, upload}, merge.GetLastName()
+	m.ready, m.lastName = &storedMerge{merge, upload, epoch}, merge.GetLastName()
+}
+
+// storeBlocks returns once blocks are durable. upload takes those that no other peer stores.
+func (m *LogMerger) storeBlocks(ctx context.Context, upload storage.Upload, epoch id.Epoch, blocks [][]byte) error {
+	var group errgroup.Group
+	for chunk := range slices.Chunk(blocks, remoteBlockCount) {
+		group.Go(func() error {
+			if len(blocks) >= remoteBlockCount && m.storeRemotely(ctx, epoch, chunk) == nil {
+				for _, block := range chunk {
+					m.tree.Blocks.CacheBlock(block)
+				}
+				return nil
+			}
+			for _, block := range chunk {
+				if _, err := upload.Put(ctx, block); err != nil {
+					return err
+				}
+			}
+			return upload.Wait(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+// blockCollector is a version.Putter for a merge, whose blocks nothing reads before they are durable.
+type blockCollector struct {
+	mutex  sync.Mutex
+	blocks [][]byte
+}
+
+func (c *blockCollector) Put(_ context.Context, data []byte) (id.Hash, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.blocks = append(c.blocks, data)
+	return id.HashBlock(data), nil
 }
 
 // editEntries returns the content of a drafted directory with its drafted entries.
@@ -123,6 +170,7 @@ func (c *Change) editEntries(ctx context.Context, drafted *draft) (content versi
 	}
 	if merge := c.Merger.takeMerge(c, content); merge != nil {
 		c.RequireUpload(merge.upload)
+		c.Transaction.Epoch = min(c.Transaction.Epoch, merge.epoch)
 		if content, err = tree.Versions.ApplyMerge(ctx, c.GetUpload(), content, merge.LogMerge); err != nil {
 			return content, err
 		}

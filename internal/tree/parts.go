@@ -95,7 +95,7 @@ func (d *draft) changesOnlyEntries() bool {
 func encodePermissions(root version.Root) []byte {
 	root.Sequence, root.ContentSequence, root.Parent, root.Replaced = 0, 0, id.Version{}, id.Version{}
 	root.ModifyTime, root.ChangeTime, root.Author, root.Host = time.Time{}, time.Time{}, "", ""
-	root.Content, root.LinkCount, root.Annotation = version.Content{}, 0, nil
+	root.Content, root.LinkCount, root.Annotation, root.Nonce = version.Content{}, 0, nil, 0
 	return root.Encode()
 }
 

@@ -37,15 +37,16 @@ func (g *saveGroups) recordOverwrite() bool {
 }
 
 // steerRoot sets the nonce of a draft. Only a change that just replaces the content of one file gets one, because the files of a new
-// tree must stay spread over all peers for their readers.
+// tree must stay spread over all peers for their readers. So do the roots of a contended directory, whose many writers spread them.
 func (c *Change) steerRoot(drafted *draft) {
 	t, root := c.snapshot.tree, drafted.root
 	isOverwrite := len(c.order) == 1 && drafted.base.Exists() && root.Kind == version.KindFile &&
 		drafted.base.Root.Content.Size > 0 && root.ContentSequence == root.Sequence
-	if isOverwrite && t.AllowsNonces != nil && t.AllowsNonces() && t.saveGroups.recordOverwrite() {
+	isContended := c.isPrediction || c.Merger != nil && c.Merger.directory == root.Identity
+	if t.AllowsNonces != nil && t.AllowsNonces() && (isContended || isOverwrite && t.saveGroups.recordOverwrite()) {
 		root.Nonce = 1
 		root.Nonce = t.Blocks.FindNonce(root.Encode())
-		c.isSteered = root.Nonce != 0
+		c.isSteered = isOverwrite && root.Nonce != 0
 	}
 }
 

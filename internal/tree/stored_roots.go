@@ -13,6 +13,7 @@ type StoredRoot struct {
 	Identity   id.Identity
 	Version    id.Version
 	ChangeTime time.Time
+	Nonce      uint32
 }
 
 // StoreRoots runs build, and starts to store each root that it drafts without changing an entry. It confirms and commits
@@ -20,11 +21,12 @@ type StoredRoot struct {
 // upload, which is nil if there is no root.
 func (t *Tree) StoreRoots(ctx context.Context, build func(*Change) error) (roots []StoredRoot, upload storage.Upload, err error) {
 	change := t.newChange()
+	change.isPrediction = true
 	err = build(change)
 	for _, drafted := range change.order {
 		if err == nil && drafted.root != nil && len(drafted.entries) == 0 && (!drafted.base.Exists() || !drafted.root.Content.HasDataInRoot()) {
 			err = change.storeDraft(ctx, drafted)
-			roots = append(roots, StoredRoot{drafted.base.Identity, drafted.result.Pointer.Version, drafted.root.ChangeTime})
+			roots = append(roots, StoredRoot{drafted.base.Identity, drafted.result.Pointer.Version, drafted.root.ChangeTime, drafted.root.Nonce})
 		}
 	}
 	if err == nil && len(roots) > 0 {
@@ -37,7 +39,7 @@ func (t *Tree) StoreRoots(ctx context.Context, build func(*Change) error) (roots
 }
 
 // UseStoredRoot commits stored, which is durable, if the final draft of its identity differs from it in the change time
-// at most. The caller lowers Transaction.Epoch to the block's stamp.
+// and the nonce at most. The caller lowers Transaction.Epoch to the block's stamp.
 func (c *Change) UseStoredRoot(stored StoredRoot) {
 	if c.storedRoots == nil {
 		c.storedRoots = make(map[id.Identity]StoredRoot)
@@ -52,12 +54,12 @@ func (c *Change) adoptStoredRoot(drafted *draft) bool {
 		return false
 	}
 	candidate := *drafted.root
-	candidate.ChangeTime = stored.ChangeTime
+	candidate.ChangeTime, candidate.Nonce = stored.ChangeTime, stored.Nonce
 	encoded := candidate.Encode()
 	if id.Version(id.HashBlock(encoded)) != stored.Version {
 		return false
 	}
-	drafted.root.ChangeTime, drafted.result.Pointer.Version = stored.ChangeTime, stored.Version
+	drafted.root.ChangeTime, drafted.root.Nonce, drafted.result.Pointer.Version = stored.ChangeTime, stored.Nonce, stored.Version
 	c.snapshot.tree.Versions.CacheRoot(stored.Version, &candidate, len(encoded))
 	return true
 }

@@ -3,8 +3,10 @@ package version
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 var emptyDirectoryNode = &directoryNode{}
@@ -44,6 +46,33 @@ func (s *Store) lookUpInTree(ctx context.Context, n *directoryNode, name string)
 		return n.entries[index], true, nil
 	}
 	return Entry{}, false, nil
+}
+
+// PreloadEntries fetches the nodes that LookupEntry needs for names, all of one level at once.
+func (s *Store) PreloadEntries(ctx context.Context, content Content, names []string) error {
+	if content.directory == nil {
+		return nil
+	}
+	nodes := slices.Repeat([]*directoryNode{content.directory}, len(names))
+	for level := content.directory.level; level > 0; level-- {
+		var references []directoryReference
+		indexes, indexByHash := make([]int, len(names)), make(map[id.Hash]int, len(names))
+		for nameIndex, name := range names {
+			reference := &nodes[nameIndex].children[nodes[nameIndex].findChild(name)]
+			if _, isListed := indexByHash[reference.hash]; !isListed {
+				indexByHash[reference.hash], references = len(references), append(references, *reference)
+			}
+			indexes[nameIndex] = indexByHash[reference.hash]
+		}
+		children, err := s.loadDirectoryChildren(ctx, references, level)
+		if err != nil {
+			return err
+		}
+		for nameIndex, childIndex := range indexes {
+			nodes[nameIndex] = children[childIndex]
+		}
+	}
+	return nil
 }
 
 // LookupCachedEntry is LookupEntry without I/O. The entry is zero if the name is unused or a node is not cached.

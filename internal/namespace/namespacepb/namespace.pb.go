@@ -323,6 +323,7 @@ type StoredRoot struct {
 	Version        []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	ChangeUnixNano int64                  `protobuf:"varint,3,opt,name=change_unix_nano,json=changeUnixNano,proto3" json:"change_unix_nano,omitempty"`
 	IsKept         bool                   `protobuf:"varint,4,opt,name=is_kept,json=isKept,proto3" json:"is_kept,omitempty"` // the origin has the root, so the reply may name it by stored_version
+	Nonce          uint32                 `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -385,6 +386,102 @@ func (x *StoredRoot) GetIsKept() bool {
 	return false
 }
 
+func (x *StoredRoot) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// StoreBlocksRequest asks a peer to store blocks on their holders. The reply follows three synced copies of each, with the stamp epoch.
+type StoreBlocksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Blocks        [][]byte               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreBlocksRequest) Reset() {
+	*x = StoreBlocksRequest{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreBlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreBlocksRequest) ProtoMessage() {}
+
+func (x *StoreBlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreBlocksRequest.ProtoReflect.Descriptor instead.
+func (*StoreBlocksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreBlocksRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StoreBlocksRequest) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+type StoreBlocksReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreBlocksReply) Reset() {
+	*x = StoreBlocksReply{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreBlocksReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreBlocksReply) ProtoMessage() {}
+
+func (x *StoreBlocksReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreBlocksReply.ProtoReflect.Descriptor instead.
+func (*StoreBlocksReply) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
+}
+
 type Base struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Identity        []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -395,7 +492,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +504,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +517,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{2}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Base) GetIdentity() []byte {
@@ -446,13 +543,14 @@ type OperationReply struct {
 	Target           *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	IsContended      bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`               // the owner recently served more than one peer for this directory; for origins of earlier releases
 	DirectoryVersion []byte                 `protobuf:"bytes,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"` // if not empty, it was committed with node, and has that under the operation's name
+	StolenShare      float32                `protobuf:"fixed32,8,opt,name=stolen_share,json=stolenShare,proto3" json:"stolen_share,omitempty"`              // of the owner's machine
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OperationReply) Reset() {
 	*x = OperationReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +562,7 @@ func (x *OperationReply) String() string {
 func (*OperationReply) ProtoMessage() {}
 
 func (x *OperationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +575,7 @@ func (x *OperationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationReply.ProtoReflect.Descriptor instead.
 func (*OperationReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OperationReply) GetErrorKind() uint32 {
@@ -522,6 +620,13 @@ func (x *OperationReply) GetDirectoryVersion() []byte {
 	return nil
 }
 
+func (x *OperationReply) GetStolenShare() float32 {
+	if x != nil {
+		return x.StolenShare
+	}
+	return 0
+}
+
 // ContentionRequest asks a directory's owner whether several peers are changing it.
 type ContentionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +640,7 @@ type ContentionRequest struct {
 
 func (x *ContentionRequest) Reset() {
 	*x = ContentionRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +652,7 @@ func (x *ContentionRequest) String() string {
 func (*ContentionRequest) ProtoMessage() {}
 
 func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +665,7 @@ func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionRequest.ProtoReflect.Descriptor instead.
 func (*ContentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContentionRequest) GetDirectory() []byte {
@@ -594,7 +699,7 @@ type ContentionReply struct {
 
 func (x *ContentionReply) Reset() {
 	*x = ContentionReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +711,7 @@ func (x *ContentionReply) String() string {
 func (*ContentionReply) ProtoMessage() {}
 
 func (x *ContentionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +724,7 @@ func (x *ContentionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionReply.ProtoReflect.Descriptor instead.
 func (*ContentionReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContentionReply) GetIsContended() bool {
@@ -647,7 +752,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +764,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +777,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecallRequest) GetDirectory() []byte {
@@ -697,7 +802,7 @@ type RecallReply struct {
 
 func (x *RecallReply) Reset() {
 	*x = RecallReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +814,7 @@ func (x *RecallReply) String() string {
 func (*RecallReply) ProtoMessage() {}
 
 func (x *RecallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +827,7 @@ func (x *RecallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
 func (*RecallReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 type Node struct {
@@ -738,7 +843,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +855,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +868,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -845,16 +950,21 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x15KIND_REMOVE_DIRECTORY\x10\x04\x12\x0f\n" +
 	"\vKIND_RENAME\x10\x05\x12\x1a\n" +
 	"\x16KIND_RENAME_NO_REPLACE\x10\x06\x12\x11\n" +
-	"\rKIND_EXCHANGE\x10\a\"\x85\x01\n" +
+	"\rKIND_EXCHANGE\x10\a\"\x9b\x01\n" +
 	"\n" +
 	"StoredRoot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12(\n" +
 	"\x10change_unix_nano\x18\x03 \x01(\x03R\x0echangeUnixNano\x12\x17\n" +
-	"\ais_kept\x18\x04 \x01(\bR\x06isKept\"M\n" +
+	"\ais_kept\x18\x04 \x01(\bR\x06isKept\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\rR\x05nonce\"B\n" +
+	"\x12StoreBlocksRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\x12\n" +
+	"\x10StoreBlocksReply\"M\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
-	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\x80\x02\n" +
+	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xa3\x02\n" +
 	"\x0eOperationReply\x12\x1d\n" +
 	"\n" +
 	"error_kind\x18\x01 \x01(\rR\terrorKind\x12\x1d\n" +
@@ -863,7 +973,8 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\v2\x16.pumalo.namespace.NodeR\x04node\x12.\n" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
 	"\fis_contended\x18\x05 \x01(\bR\visContended\x12+\n" +
-	"\x11directory_version\x18\a \x01(\fR\x10directoryVersionJ\x04\b\x06\x10\a\"\x85\x01\n" +
+	"\x11directory_version\x18\a \x01(\fR\x10directoryVersion\x12!\n" +
+	"\fstolen_share\x18\b \x01(\x02R\vstolenShareJ\x04\b\x06\x10\a\"\x85\x01\n" +
 	"\x11ContentionRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12'\n" +
 	"\x0frequest_session\x18\x02 \x01(\fR\x0erequestSession\x12)\n" +
@@ -895,32 +1006,34 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
-	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
-	(*Operation)(nil),         // 1: pumalo.namespace.Operation
-	(*StoredRoot)(nil),        // 2: pumalo.namespace.StoredRoot
-	(*Base)(nil),              // 3: pumalo.namespace.Base
-	(*OperationReply)(nil),    // 4: pumalo.namespace.OperationReply
-	(*ContentionRequest)(nil), // 5: pumalo.namespace.ContentionRequest
-	(*ContentionReply)(nil),   // 6: pumalo.namespace.ContentionReply
-	(*RecallRequest)(nil),     // 7: pumalo.namespace.RecallRequest
-	(*RecallReply)(nil),       // 8: pumalo.namespace.RecallReply
-	(*Node)(nil),              // 9: pumalo.namespace.Node
+	(Operation_Kind)(0),        // 0: pumalo.namespace.Operation.Kind
+	(*Operation)(nil),          // 1: pumalo.namespace.Operation
+	(*StoredRoot)(nil),         // 2: pumalo.namespace.StoredRoot
+	(*StoreBlocksRequest)(nil), // 3: pumalo.namespace.StoreBlocksRequest
+	(*StoreBlocksReply)(nil),   // 4: pumalo.namespace.StoreBlocksReply
+	(*Base)(nil),               // 5: pumalo.namespace.Base
+	(*OperationReply)(nil),     // 6: pumalo.namespace.OperationReply
+	(*ContentionRequest)(nil),  // 7: pumalo.namespace.ContentionRequest
+	(*ContentionReply)(nil),    // 8: pumalo.namespace.ContentionReply
+	(*RecallRequest)(nil),      // 9: pumalo.namespace.RecallRequest
+	(*RecallReply)(nil),        // 10: pumalo.namespace.RecallReply
+	(*Node)(nil),               // 11: pumalo.namespace.Node
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
-	0, // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
-	3, // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
-	3, // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	9, // 3: pumalo.namespace.Operation.known_nodes:type_name -> pumalo.namespace.Node
-	2, // 4: pumalo.namespace.Operation.stored_roots:type_name -> pumalo.namespace.StoredRoot
-	9, // 5: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	9, // 6: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
+	5,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
+	5,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
+	11, // 3: pumalo.namespace.Operation.known_nodes:type_name -> pumalo.namespace.Node
+	2,  // 4: pumalo.namespace.Operation.stored_roots:type_name -> pumalo.namespace.StoredRoot
+	11, // 5: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	11, // 6: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -934,7 +1047,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/ring"
@@ -23,8 +25,9 @@ const versionCacheBytes = 16 << 20
 
 // Options describe a cluster.
 type Options struct {
-	PeerCount int
-	Retention time.Duration // zero: the ring's default
+	PeerCount   int
+	MemberCount int           // of the ring; zero: 3
+	Retention   time.Duration // zero: the ring's default
 	// FormatLevel, if not nil, limits what files record about their directories.
 	FormatLevel *atomic.Int32
 	// Configure is as in replicationtest.Options.
@@ -38,26 +41,28 @@ type Cluster struct {
 	Peers   []*replicationtest.Peer
 	// Namespaces has the namespace of each peer, for its first run.
 	Namespaces []*namespace.Namespace
+	// Metrics has the metrics of each namespace.
+	Metrics []*prometheus.Registry
 }
 
-// Start starts three ring members and the peers.
+// Start starts the ring members and the peers.
 func Start(t testing.TB, options Options) *Cluster {
 	cluster := &Cluster{Network: simnet.New(1)}
-	cluster.Ring = ringtest.Start(t, ringtest.Options{Network: cluster.Network, Retention: options.Retention})
+	cluster.Ring = ringtest.Start(t, ringtest.Options{Network: cluster.Network, MemberCount: options.MemberCount, Retention: options.Retention})
 	cluster.Peers = replicationtest.Start(t, replicationtest.Options{Network: cluster.Network, PeerCount: options.PeerCount, Configure: options.Configure}).Peers
 	getRetention := func(context.Context) (time.Duration, error) {
 		return cmp.Or(options.Retention, ring.DefaultRetention), nil
 	}
 	for _, peer := range cluster.Peers {
-		client := cluster.Ring.NewClient(peer.Endpoint)
+		client, metrics := cluster.Ring.NewClient(peer.Endpoint), prometheus.NewRegistry()
 		started := namespace.New(namespace.Config{
 			Tree: tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, ReadParts: client.ReadParts, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service),
 				AllowsNonces: newLevelCheck(options.FormatLevel, 4), GetGroupInterval: client.GetGroupInterval,
 				RecordsFileParents: newLevelCheck(options.FormatLevel, 2), RecordsLinks: newLevelCheck(options.FormatLevel, 3), LogsEntries: newLevelCheck(options.FormatLevel, 4)}),
-			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
+			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 		})
 		t.Cleanup(started.Close)
-		cluster.Namespaces = append(cluster.Namespaces, started)
+		cluster.Namespaces, cluster.Metrics = append(cluster.Namespaces, started), append(cluster.Metrics, metrics)
 	}
 	return cluster
 }

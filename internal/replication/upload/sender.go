@@ -185,7 +185,7 @@ func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDeliv
 			go uploader.startIndirectStores(target, delivered)
 		}
 	}
-	if lane.lane == smallLane {
+	if lane.lane == smallLane || len(blocks) == 1 && len(blocks[0].Data) <= maxSteeredBlockSize {
 		defer uploader.measureStore(target)()
 	}
 	isSubstitute, err := uploader.Replicas.StoreWithOptions(target, blocks, token, options)

@@ -27,6 +27,9 @@ const (
 	// minSetDuration limits the rate of searches for a set, each of which reads all cached locations.
 	minSetDuration = 50 * time.Millisecond
 
+	// maxSteeredBlockSize admits the root of a directory with a full log.
+	maxSteeredBlockSize = 256 << 10
+
 	// A set needs a maxMeanAttemptCount-th of the buckets. The search for a nonce gives up after attemptFactor times its mean.
 	maxMeanAttemptCount, attemptFactor = 2048, 8
 
@@ -53,7 +56,7 @@ type steering struct {
 	latencies  map[*peers.Peer]storeLatency
 }
 
-// storeLatency is the smoothed duration of a peer's stores of small blocks.
+// storeLatency is the smoothed duration of a peer's stores of up to maxSteeredBlockSize.
 type storeLatency struct {
 	mean, sampleTime time.Duration
 	pendingTime      time.Duration // when a store in flight began, or zero
@@ -84,7 +87,7 @@ func (set *memberSet) contains(member *peers.Peer) bool {
 
 // FindNonce implements storage.Blocks.
 func (uploader *Uploader) FindNonce(block []byte) uint32 {
-	if getLane(block) != smallLane {
+	if len(block) > maxSteeredBlockSize {
 		return 0
 	}
 	isAccepted, bucketCount := uploader.getSteeredBuckets(len(block))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -103,6 +104,11 @@ func New(config Config) *Uploader {
 // NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O.
 func (uploader *Uploader) NewUpload(epoch id.Epoch) storage.Upload {
 	return &Upload{uploader: uploader, epoch: epoch, putEpoch: epoch, blocks: map[id.Hash]*outgoingBlock{}}
+}
+
+// CacheBlock implements storage.Blocks.
+func (uploader *Uploader) CacheBlock(data []byte) {
+	uploader.Cache.PutInMemory(id.HashBlock(data), blockslice.NewWhole(data))
 }
 
 // UncorkAll implements storage.Blocks.

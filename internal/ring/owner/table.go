@@ -18,6 +18,8 @@ const (
 	// An owner that reports itself slow is kept for a grace period from its start. That doubles, up to maxGracePeriod, while
 	// each successor is slow too, as it is when the cause is not the owner.
 	maxGracePeriod = 8 * time.Second
+	// An owner on a slower machine than an origin's is kept for minTenure. A directory that is contended only briefly gains nothing from a change.
+	minTenure = time.Second
 	// maxDirectoryCount bounds the table. Further directories get no owner.
 	maxDirectoryCount = 1 << 16
 )
@@ -60,6 +62,8 @@ func (t *Table) Claim(directory id.Identity, claim *ringpb.DirectoryClaim) strin
 		current.start(cmp.Or(strings.Clone(claim.KnownOwner), address), now)
 	case address == current.address && claim.IsRenewal:
 		current.expiry, current.isSlow = now.Add(pointer.OwnerTimeout), claim.IsSlow
+	case claim.SlowerOwner == current.address && now.Sub(current.startTime) >= max(minTenure, current.gracePeriod):
+		current.start(address, now)
 	case !claim.IsRenewal:
 		if address != current.address && (claim.Load < current.candidate.load || address == current.candidate.address || now.Sub(current.candidate.time) > pointer.OwnerTimeout) {
 			current.candidate = candidate{address, claim.Load, now}

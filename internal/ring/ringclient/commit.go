@@ -55,6 +55,9 @@ func newPendingCommit(transaction *ringpb.Transaction) *pendingCommit {
 	return &pendingCommit{transaction: transaction, startTime: time.Now(), done: make(chan struct{})}
 }
 
+// isDirectoryBatch reports whether the transaction has collected the operations of several callers already.
+func (p *pendingCommit) isDirectoryBatch() bool { return len(p.transaction.Operations) > 1 }
+
 // AdvanceEpoch implements pointer.Ring.
 func (c *Client) AdvanceEpoch(ctx context.Context, expected id.Epoch) (pointer.Commit, error) {
 	return c.commitPending(ctx, newPendingCommit(&ringpb.Transaction{AdvancesEpoch: true, Epoch: uint32(expected)}), nil)
@@ -71,8 +74,8 @@ func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, bloc
 		}
 		blocks = nil
 	}
-	// Other batches may be waiting at the leader for one with a priority. One with several operations is a directory's batch already.
-	if pending.priority != nil || blocks == nil && len(pending.transaction.Operations) > 1 {
+	// Other batches may be waiting at the leader for one with a priority.
+	if pending.priority != nil || blocks == nil && pending.isDirectoryBatch() {
 		c.sendBatch(ctx, []*pendingCommit{pending}, nil)
 		return pending.commit, pending.err
 	}
@@ -175,7 +178,8 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 	switch {
 	case s.required != nil:
 		err = s.callAfterReceipts(ctx, target, &response)
-	case route != nil && !isRepetition && s.request.Priority == nil: // Those can wait for longer than a relay does.
+	// Those two can wait for longer than a relay does, and many writers wait for a directory's batch.
+	case route != nil && !isRepetition && s.request.Priority == nil && !slices.ContainsFunc(s.commits, (*pendingCommit).isDirectoryBatch):
 		_, err = route.Call(ctx, &response)
 	default:
 		err = s.client.config.Transport.Call(ctx, target.address, method, s.request, &response)

@@ -63,7 +63,7 @@ func (c *Client) ClaimDirectory(ctx context.Context, claim pointer.DirectoryClai
 	}
 	request := &ringpb.DirectoryClaim{
 		Directory: claim.Directory[:], Address: cmp.Or(claim.Nominee, c.config.Transport.Address()), Load: claim.Load, IsRenewal: claim.IsRenewal, IsSlow: claim.IsSlow,
-		KnownOwner: c.GetOwner(claim.Directory),
+		KnownOwner: c.GetOwner(claim.Directory), SlowerOwner: claim.SlowerOwner,
 	}
 	var owner ringpb.DirectoryOwner
 	if err := c.runAttempt(ctx, target, func(ctx context.Context, target *leader) error {

@@ -1306,6 +1306,7 @@ type DirectoryClaim struct {
 	IsRenewal     bool                   `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	IsSlow        bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	KnownOwner    string                 `protobuf:"bytes,6,opt,name=known_owner,json=knownOwner,proto3" json:"known_owner,omitempty"` // the address that the peer was last told, which a new leader keeps
+	SlowerOwner   string                 `protobuf:"bytes,7,opt,name=slower_owner,json=slowerOwner,proto3" json:"slower_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1379,13 @@ func (x *DirectoryClaim) GetIsSlow() bool {
 func (x *DirectoryClaim) GetKnownOwner() string {
 	if x != nil {
 		return x.KnownOwner
+	}
+	return ""
+}
+
+func (x *DirectoryClaim) GetSlowerOwner() string {
+	if x != nil {
+		return x.SlowerOwner
 	}
 	return ""
 }
@@ -3721,7 +3729,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\aclasses\x18\x02 \x01(\fR\aclasses\x12\x1f\n" +
 	"\vname_hashes\x18\x03 \x01(\fR\n" +
-	"nameHashes\"\xb5\x01\n" +
+	"nameHashes\"\xd8\x01\n" +
 	"\x0eDirectoryClaim\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3730,7 +3738,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12\x17\n" +
 	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12\x1f\n" +
 	"\vknown_owner\x18\x06 \x01(\tR\n" +
-	"knownOwner\"H\n" +
+	"knownOwner\x12!\n" +
+	"\fslower_owner\x18\a \x01(\tR\vslowerOwner\"H\n" +
 	"\x0eDirectoryOwner\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"0\n" +

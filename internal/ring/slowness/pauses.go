@@ -18,16 +18,23 @@ const (
 	maxCPUShare = 0.6
 )
 
-// MeasurePauses returns the share of the next period in which this process could not run, whatever kept it from that: a
-// hypervisor, a CPU quota or other processes. It reports false if the process's own load can be the cause.
+// MeasurePauses returns the share of the next period in which this process could not run. Late timers show pauses of any cause,
+// such as a CPU quota or other processes. The machine's stolen time also shows those that are shorter than timerResolution.
+// It reports false if the process's own load can be the cause.
 func MeasurePauses(ctx context.Context, period time.Duration) (share float64, isKnown bool) {
-	startTime, startCPUTime := time.Now(), readCPUTime()
+	startTime, startCPUTime, startStolenSeconds := time.Now(), readCPUTime(), readStolenSeconds()
 	var paused time.Duration
 	for sleepStart := startTime; time.Since(startTime) < period && goroutine.Sleep(ctx, sleepInterval); sleepStart = time.Now() {
 		paused += max(time.Since(sleepStart)-sleepInterval-timerResolution, 0)
 	}
 	elapsed := time.Since(startTime).Seconds()
-	return paused.Seconds() / elapsed, (readCPUTime() - startCPUTime).Seconds() < maxCPUShare*elapsed*float64(runtime.GOMAXPROCS(0))
+	return max(paused.Seconds(), readStolenSeconds()-startStolenSeconds) / elapsed, (readCPUTime() - startCPUTime).Seconds() < maxCPUShare*elapsed*float64(runtime.GOMAXPROCS(0))
+}
+
+// readStolenSeconds returns the mean time that the hypervisor has taken from a core.
+func readStolenSeconds() float64 {
+	total, coreCount := readCPUStat()
+	return total.Steal / float64(coreCount)
 }
 
 func readCPUTime() time.Duration {
