@@ -103,6 +103,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/receipt
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
@@ -141,6 +142,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/audit
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
@@ -162,6 +164,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/bulk
             - github.com/pumalo/pumalo/internal/changefeed
             - github.com/pumalo/pumalo/internal/location
@@ -203,6 +206,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/audit
             - github.com/pumalo/pumalo/internal/errkind
@@ -280,6 +284,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/keeper
             - github.com/pumalo/pumalo/internal/activity

@@ -162,7 +162,7 @@ func (b *openBatch) commitOnce(ctx context.Context) error {
 			}
 			modes[directory][string(entry.Name)] = (entry.Mode | entry.AclDeniedMode) &^ syscall.S_IFMT
 		}
-		if entry.HasDroppedXattrs {
+		if entry.HasDroppedXattrs || entry.HasACLs() && !b.response.KeepsAcls {
 			b.recorder.addResult(TransferResult{DroppedXattrCount: 1})
 		}
 	}

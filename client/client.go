@@ -42,6 +42,7 @@ const (
 type Client struct {
 	connection *rpc.LocalClient
 	timeout    time.Duration
+	umask      fs.FileMode
 	header     localapipb.RequestHeader
 	isClosed   atomic.Bool
 	// lastReads has what Open last found in the current tree, by getPathKey.
@@ -54,6 +55,12 @@ type Option func(*Client)
 // WithTimeout replaces DefaultTimeout. It limits each request, so a long transfer fails only if it stalls.
 func WithTimeout(timeout time.Duration) Option {
 	return func(c *Client) { c.timeout = timeout }
+}
+
+// WithUmask clears the bits of umask in the modes that Put and Mkdir take. As on a local disk, it does not apply in a directory
+// that has a default ACL.
+func WithUmask(umask fs.FileMode) Option {
+	return func(c *Client) { c.umask = umask.Perm() }
 }
 
 // WithPathCondition makes each call on path, or below it, fail with ErrStale unless path names the file or directory with

@@ -40,6 +40,9 @@ type FileInfo struct {
 	ModifyTime    time.Time
 	Author, Host  string // who saved the version, and on which workstation
 	SymlinkTarget string
+
+	// aclDeniedMode has the bits of Mode that an ACL denies to some user.
+	aclDeniedMode fs.FileMode
 }
 
 // IsDir reports whether the version is a directory.
@@ -59,6 +62,7 @@ func decodeFileInfo(message *localapipb.FileInfo) *FileInfo {
 		Author:        string(message.GetAuthor()),
 		Host:          string(message.GetHost()),
 		SymlinkTarget: string(message.GetSymlinkTarget()),
+		aclDeniedMode: fs.FileMode(message.GetAclDeniedMode()),
 	}
 	copy(info.Identity[:], message.GetIdentity())
 	copy(info.VersionID[:], message.GetVersion())

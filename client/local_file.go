@@ -36,6 +36,7 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 	existing, err := os.Stat(localPath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		mode &^= f.info.aclDeniedMode
 	case err != nil:
 		return err
 	case !existing.Mode().IsRegular():
@@ -130,7 +131,7 @@ func (c *Client) PutLocalFile(ctx context.Context, path string, file *os.File, o
 	if info.Size() < chunkSize {
 		saved, err = c.putSmallFile(ctx, path, source, info, options)
 	} else {
-		saved, err = c.putUpload(ctx, newPutRequest(path, options), func(upload *handle) error {
+		saved, err = c.putUpload(ctx, c.newPutRequest(path, options), func(upload *handle) error {
 			if err := writeSparseUpload(ctx, upload, source, info.Size(), options.OnProgress); err != nil {
 				return err
 			}

@@ -25,7 +25,7 @@ type PutOptions struct {
 	// If it is zero the path must not exist, or the save fails with ErrExists.
 	Replaces VersionID
 
-	// Mode is the permissions of a new file; zero means 0644. No umask applies. A replaced file keeps its mode.
+	// Mode is the permissions of a new file; zero means 0644. No umask applies, except that of WithUmask. A replaced file keeps its mode.
 	Mode fs.FileMode
 
 	// OnProgress, which may be nil, is called with the bytes read since its last call.
@@ -47,7 +47,7 @@ func (c *Client) Put(ctx context.Context, path string, content io.Reader, option
 }
 
 func (c *Client) putContent(ctx context.Context, path string, content io.Reader, options PutOptions) (*localapipb.FileInfo, error) {
-	request := newPutRequest(path, options)
+	request := c.newPutRequest(path, options)
 	chunk, length, err := readChunk(content)
 	if err != nil {
 		return nil, err
@@ -64,8 +64,9 @@ func (c *Client) putContent(ctx context.Context, path string, content io.Reader,
 	return response, c.callWrite(ctx, localapipb.PutMethod, request, response)
 }
 
-func newPutRequest(path string, options PutOptions) *localapipb.PutRequest {
-	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(cmp.Or(options.Mode, defaultFileMode))}}
+func (c *Client) newPutRequest(path string, options PutOptions) *localapipb.PutRequest {
+	mode := cmp.Or(options.Mode, defaultFileMode)
+	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(mode &^ c.umask), UmaskClearedMode: uint32(mode & c.umask)}}
 	if !options.Replaces.IsZero() {
 		request.Destination.Replaces = options.Replaces[:]
 	}
@@ -131,15 +132,15 @@ func readChunk(content io.Reader) (*[chunkSize]byte, int, error) {
 	return chunk, length, nil
 }
 
-// Mkdir creates a directory. No umask applies to mode.
+// Mkdir creates a directory. No umask applies to mode, except that of WithUmask.
 func (c *Client) Mkdir(ctx context.Context, path string, mode fs.FileMode) error {
-	request := &localapipb.MkdirRequest{Path: []byte(path), Mode: uint32(mode)}
+	request := &localapipb.MkdirRequest{Path: []byte(path), Mode: uint32(mode &^ c.umask), UmaskClearedMode: uint32(mode & c.umask)}
 	return addPath(c.callWrite(ctx, localapipb.MkdirMethod, request, &localapipb.Empty{}), path)
 }
 
 // MkdirAll creates a directory and its missing parents, one transaction each. An existing directory is no error.
 func (c *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMode) error {
-	request := &localapipb.MkdirRequest{Path: []byte(path), Mode: uint32(mode), CreateParents: true}
+	request := &localapipb.MkdirRequest{Path: []byte(path), Mode: uint32(mode &^ c.umask), UmaskClearedMode: uint32(mode & c.umask), CreateParents: true}
 	return addPath(c.callWrite(ctx, localapipb.MkdirMethod, request, &localapipb.Empty{}), path)
 }
 

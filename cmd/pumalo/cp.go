@@ -36,7 +36,7 @@ func newCopyCommand(env *environment) *cobra.Command {
 		Short: "Copy files and directories within the tree, without moving data",
 		Long: `Cp copies SOURCE to DESTINATION, or each SOURCE into DESTINATION if that is a directory. SOURCE/. copies the entries
 of a directory. A copy shares the blocks of its source, is from one commit, and appears whole or not at all. It keeps
-symlinks, hard links, modes, times, extended attributes and holes, and owners when root runs it. It counts in full
+symlinks, hard links, modes, ACLs, times, extended attributes and holes, and owners when root runs it. It counts in full
 against quotas.
 
 A file at the destination fails the copy, unless --overwrite is given. --json prints one object for each SOURCE.`,

@@ -53,7 +53,7 @@ func (e *environment) connectToPaths(ctx context.Context, arguments []string) (*
 	if err := cmp.Or(socketErr, err); err != nil {
 		return nil, nil, err
 	}
-	options := []client.Option{client.WithTimeout(e.timeout)}
+	options := []client.Option{client.WithTimeout(e.timeout), client.WithUmask(processUmask)}
 	for _, condition := range conditions {
 		options = append(options, client.WithPathCondition(condition.Path, condition.InodeNumber))
 	}

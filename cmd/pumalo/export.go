@@ -16,7 +16,7 @@ func newExportCommand(env *environment) *cobra.Command {
 		Use:   "export PATH LOCAL_DIRECTORY",
 		Short: "Copy a directory, as of one commit, to a local disk",
 		Long: `Export copies the content of the directory PATH into LOCAL_DIRECTORY, in parallel. Every file comes from the same
-commit, whatever is saved meanwhile. It keeps symlinks, hard links, modes, times, extended attributes and holes,
+commit, whatever is saved meanwhile. It keeps symlinks, hard links, modes, ACLs, times, extended attributes and holes,
 and owners when root runs it. With --at a past commit it needs no ring majority. Each local directory records the commit, so
 that a publish or import from there does not replace a later save.
 

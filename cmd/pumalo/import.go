@@ -20,7 +20,7 @@ func newImportCommand(env *environment) *cobra.Command {
 		Use:   "import LOCAL_DIRECTORY PATH",
 		Short: "Copy a local tree of any size into the tree",
 		Long: `Import copies the content of LOCAL_DIRECTORY into the directory PATH, in parallel and with thousands of files in
-each transaction. It keeps symlinks, hard links, modes, times, extended attributes and holes, and owners when
+each transaction. It keeps symlinks, hard links, modes, ACLs, times, extended attributes and holes, and owners when
 root runs it. --overwrite and --delete affect only the versions that export or get fetched into LOCAL_DIRECTORY,
 that were saved from there, or that the tree had at --base.
 

@@ -27,7 +27,7 @@ func newMkdirCommand(env *environment) *cobra.Command {
 				createDirectory = peer.MkdirAll
 			}
 			for index, treePath := range treePaths {
-				if err := createDirectory(command.Context(), treePath, applyUmask(0o777)); errors.Is(err, client.ErrNotFound) {
+				if err := createDirectory(command.Context(), treePath, 0o777); errors.Is(err, client.ErrNotFound) {
 					return addHint(err, "Pass -p to create the parent directories too.")
 				} else if err != nil {
 					return markPartial(err, index)

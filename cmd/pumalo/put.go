@@ -48,7 +48,7 @@ func runPut(ctx context.Context, env *environment, localPath, pathArgument strin
 	}
 	status := env.startProgress("put")
 	defer status.stop()
-	options := client.PutOptions{Replaces: replaces, Mode: applyUmask(0o666), OnProgress: status.addBytes}
+	options := client.PutOptions{Replaces: replaces, Mode: 0o666, OnProgress: status.addBytes}
 	var content io.Reader
 	var regularFile *os.File
 	if localPath == "-" {
@@ -67,7 +67,7 @@ func runPut(ctx context.Context, env *environment, localPath, pathArgument strin
 			return addHint(errkind.IsDirectory.Errorf("LOCAL %q is a directory", localPath), "Save a directory with `pumalo publish` or `pumalo import`.")
 		}
 		if info.Mode().IsRegular() {
-			regularFile, options.Mode = file, applyUmask(info.Mode().Perm())
+			regularFile, options.Mode = file, info.Mode().Perm()
 			status.totalByteCount.Store(info.Size())
 		} else {
 			content = newCancelableReader(ctx, file)

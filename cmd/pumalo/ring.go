@@ -25,7 +25,7 @@ func newRingCommand(env *environment) *cobra.Command {
 In a local cluster, pass --config DIR/ring1/node.toml.`,
 		Example: "  pumalo ring status\n  pumalo ring token > peer.token",
 	}
-	command.AddCommand(newRunCommand(env, rpc.RoleRing), newRingStatusCommand(env), newRingRemoveCommand(env), newRingRetentionCommand(env),
+	command.AddCommand(newRunCommand(env, rpc.RoleRing), newRingStatusCommand(env), newRingRemoveCommand(env), newRingRetentionCommand(env), newRingACLCommand(env),
 		newRingTokenCommand(env), newRingNodesCommand(env), newRingRevokeCommand(env),
 		newRingBackupCommand(env), newRingRestoreCommand(env), newRingRecoverCommand(env), newRingTrustCommand(env), newRingConfirmStoppedCommand(env))
 	return command

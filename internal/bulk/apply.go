@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -45,8 +46,11 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 		return fmt.Errorf("%q: %w", a.getPath(0), err)
 	}
 	parents, names := []tree.Node{parent}, []string{} // by depth; a skipped parent does not exist
+	hasDefaultACL := []bool{false}
 	for index := range a.Entries {
 		entry := a.Entries[index]
+		entry.hasSourceDefaultACL = hasDefaultACL[entry.Depth]
+		hasDefaultACL = append(hasDefaultACL[:entry.Depth+1], entry.Template != nil && len(acl.GetStored(entry.Template, acl.DefaultName)) > 0)
 		if names = append(names[:entry.Depth], entry.Name); entry.Depth == 0 {
 			entry.Name = topName
 		}
@@ -99,7 +103,7 @@ func (a *application) createParents(ctx context.Context, target destination) (tr
 	names := target.names
 	for ; err == nil && len(names) > 1; names = names[1:] {
 		template := &version.Root{Kind: version.KindDirectory, Mode: a.ParentMode | ownerAccess, AccessTime: a.change.GetTime(), ModifyTime: a.change.GetTime()}
-		if a.Credentials.InitializeOwnership(template, parent); len(names)-2 < len(a.Parents) && a.Parents[len(names)-2] != nil {
+		if a.Credentials.InitializeOwnership(template, parent, 0o777); len(names)-2 < len(a.Parents) && a.Parents[len(names)-2] != nil {
 			template = a.Parents[len(names)-2]
 		}
 		parent, err = a.applyEntry(ctx, parent, &Entry{Name: names[0], Template: template})
@@ -153,6 +157,7 @@ func (a *application) removeNode(ctx context.Context, target namespace.Location,
 
 func (a *application) putDirectory(ctx context.Context, target namespace.Location, entry *Entry) (directory tree.Node, err error) {
 	isNew := !target.Node.Exists()
+	entry.Template = addImplicitACLs(entry.Template, entry, target.Parent, target.Node)
 	if directory = target.Node; isNew {
 		directory, err = a.createNode(ctx, target, entry.Template, false)
 	} else if err = checkKinds(directory, entry.Template); err == nil && !directory.IsLost() {
@@ -175,14 +180,14 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 	if err := checkBase(entry, current); err != nil {
 		return err
 	}
-	template := entry.kept.mergeInto(entry.Template, current.Root)
+	template := addImplicitACLs(entry.kept.mergeInto(entry.Template, current.Root), entry, target.Parent, current)
 	if err := a.checkKeptContent(ctx, target, entry, template); err != nil {
 		return err
 	}
 	// Another user's file that has taken the name is replaced if it has another mode or group.
 	needsOwner := current.Exists() && !current.IsLost() && a.needsOwner(current.Root, template)
 	if needsOwner && current.Identity == template.Identity {
-		return errkind.NotPermitted.Errorf("only the owner can restore the mode or group of this file")
+		return errkind.NotPermitted.Errorf("only the owner can restore the mode, group or ACL of this file")
 	}
 	// Each name of current shows what a restore has left under another.
 	source, isKept := a.linkedSources[current.Identity]

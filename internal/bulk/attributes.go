@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -31,11 +32,12 @@ func (a *application) setFileAttributes(root *version.Root, parent tree.Node, te
 	}
 }
 
-// setPermissions copies the owner, group, mode and extended attributes of template to root, which the caller owns. Only
+// setPermissions copies the owner, group, mode, ACLs and extended attributes of template to root, which the caller owns. Only
 // root sets the owner. For other users, the group of a set-group-ID parent takes precedence over a local file's, unless they are in
 // that and it is not their primary group. parent does not exist if its group is not to apply.
 func (a *application) setPermissions(root *version.Root, parent tree.Node, template *version.Root) {
 	mode := template.Mode
+	acl.Copy(root, template)
 	inheritsGroup := parent.Exists() && parent.Root.Mode&syscall.S_ISGID != 0 && template.Identity.IsZero() && !a.Credentials.IsRoot()
 	if inheritsGroup && root.Kind == version.KindDirectory {
 		mode |= syscall.S_ISGID
@@ -45,7 +47,10 @@ func (a *application) setPermissions(root *version.Root, parent tree.Node, templ
 		root.UID, root.GID = template.UID, template.GID
 	case !inheritsGroup || template.GID != a.Credentials.GID && slices.Contains(a.Credentials.Groups, template.GID):
 		// A group that the caller is not in stays unset, and its permission must not pass to another.
-		if (namespace.Attributes{GID: &template.GID}).Apply(a.Credentials, root) != nil && mode&groupRead != 0 && mode&othersRead == 0 {
+		isUnset := (namespace.Attributes{GID: &template.GID}).Apply(a.Credentials, root) != nil
+		if stored := acl.GetStored(root, acl.AccessName); isUnset && len(stored) > 0 {
+			acl.Store(root, acl.AccessName, stored.LimitOwningGroup(mode))
+		} else if isUnset && mode&groupRead != 0 && mode&othersRead == 0 {
 			mode &^= 0o070
 		}
 	}
@@ -87,13 +92,13 @@ func (a *application) hasPermissions(root *version.Root, parent tree.Node, templ
 	return edited.HasSameAttributes(root)
 }
 
-// needsOwner reports whether a restore of template must change a mode or group that only the owner of root can.
+// needsOwner reports whether a restore of template must change a mode, group or ACL that only the owner of root can.
 func (a *application) needsOwner(root, template *version.Root) bool {
 	changedBits := root.Mode ^ template.Mode
 	if root.Kind != version.KindDirectory {
 		changedBits &^= setIDBits
 	}
-	return !template.Identity.IsZero() && !a.Credentials.IsOwnerOrRoot(root) && (changedBits != 0 || root.GID != template.GID)
+	return !template.Identity.IsZero() && !a.Credentials.IsOwnerOrRoot(root) && (changedBits != 0 || root.GID != template.GID || !acl.HasSameACLs(root, template))
 }
 
 // checkDirectoryRestore refuses a restore of template if the caller cannot give directory its attributes.
@@ -101,7 +106,7 @@ func (a *application) checkDirectoryRestore(directory, template *version.Root) e
 	switch {
 	case template.Identity.IsZero() || a.Credentials.IsOwnerOrRoot(directory):
 	case a.needsOwner(directory, template):
-		return errkind.NotPermitted.Errorf("only the owner can restore the mode or group of this directory; restore its entries instead")
+		return errkind.NotPermitted.Errorf("only the owner can restore the mode, group or ACL of this directory; restore its entries instead")
 	case !a.hasXattrs(directory, template) && (directory.Mode&syscall.S_ISVTX != 0 || a.Credentials.CheckAccess(directory, namespace.AccessWrite) != nil):
 		return errkind.NotPermitted.Errorf("the caller may not restore the extended attributes of this directory; restore its entries instead")
 	}
@@ -167,8 +172,12 @@ func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, director
 
 // mergePermissions applies entry.MergePermissions to a directory that the caller owns. That can still add the entries of a later batch.
 func (a *application) mergePermissions(directory *version.Root, entry *Entry) {
-	merged := *directory
-	if merged.Mode, merged.UID, merged.GID = entry.MergePermissions(directory); entry.IsIncomplete {
+	result, err := entry.MergePermissions(directory)
+	if err != nil { // checkPermissionMerge has refused the entry.
+		return
+	}
+	merged := *result
+	if entry.IsIncomplete {
 		merged.Mode |= directory.Mode & ownerAccess
 	}
 	if !merged.HasSameAttributes(directory) {
@@ -178,10 +187,17 @@ func (a *application) mergePermissions(directory *version.Root, entry *Entry) {
 
 // checkPermissionMerge refuses to add entries to a directory that the caller cannot close as its source was closed.
 func (a *application) checkPermissionMerge(directory *version.Root, entry *Entry) error {
-	if entry.MergePermissions == nil || a.Credentials.IsOwnerOrRoot(directory) {
+	if entry.MergePermissions == nil {
 		return nil
 	}
-	if mode, _, _ := entry.MergePermissions(directory); directory.Mode&^mode&groupAndOthersAccess != 0 {
+	merged, err := entry.MergePermissions(directory)
+	if err != nil || a.Credentials.IsOwnerOrRoot(directory) {
+		return err
+	}
+	if !acl.HasSameACLs(merged, directory) && acl.FindLostAccess(acl.GetPermissions(directory), acl.GetPermissions(merged)) != 0 {
+		return errkind.NotPermitted.Errorf("the ACL of the local directory grants less than before, and only the owner can restrict the destination")
+	}
+	if directory.Mode&^merged.Mode&groupAndOthersAccess != 0 {
 		return errkind.NotPermitted.Errorf("the local directory has mode %#o, and only the owner can restrict the destination's mode %#o", entry.Template.Mode, directory.Mode)
 	}
 	return nil

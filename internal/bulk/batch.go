@@ -65,8 +65,10 @@ type Entry struct {
 	IsIncomplete bool
 	// ACLDeniedMode has the bits that the local file shows in its mode, and that Template lacks because of its ACL.
 	ACLDeniedMode uint32
-	// MergePermissions, which may be nil, returns the mode and owner that an existing directory is to have.
-	MergePermissions func(current *version.Root) (mode, uid, gid uint32)
+	// hasSourceDefaultACL states that the template of the entry's directory has a default ACL.
+	hasSourceDefaultACL bool
+	// MergePermissions, which may be nil, returns an existing directory with the mode, owner and ACLs that it is to have, or a refusal.
+	MergePermissions func(current *version.Root) (*version.Root, error)
 
 	// The rest is set by Compare.
 	// contentRefusal, if not nil, refuses the entry unless its content is that of the file at its name, which then stays as it is.

@@ -3,6 +3,7 @@ package bulk
 import (
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -34,7 +35,7 @@ func findKeptAttributes(credentials *namespace.Credentials, local, seen *version
 		return keptAttributes{}
 	}
 	seenXattrs := seen
-	if len(local.Xattrs) == 0 || fetched.LacksXattrs { // A missing attribute is no change.
+	if len(local.Xattrs) == len(acl.ListNames(local)) || fetched.LacksXattrs { // A missing attribute is no change.
 		seenXattrs = &version.Root{Xattrs: selectXattrs(seen, func(name string) bool {
 			return slices.ContainsFunc(local.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == name })
 		})}
@@ -71,7 +72,7 @@ func (k keptAttributes) mergeInto(template, current *version.Root) *version.Root
 			isNamed := func(other string) bool { return other == name }
 			return !(&version.Root{Xattrs: selectXattrs(template, isNamed)}).HasSameAttributes(&version.Root{Xattrs: selectXattrs(k.seenXattrs, isNamed)})
 		}
-		merged.Xattrs = slices.Concat(selectXattrs(template, isChanged), selectXattrs(current, func(name string) bool { return !isChanged(name) }))
+		merged.Xattrs = sortXattrs(slices.Concat(selectXattrs(template, isChanged), selectXattrs(current, func(name string) bool { return !isChanged(name) })))
 	}
 	return &merged
 }

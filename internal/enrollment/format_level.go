@@ -3,6 +3,7 @@ package enrollment
 import (
 	"context"
 	"encoding/hex"
+	"strings"
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -33,6 +34,8 @@ const (
 	FormatLevelNonces = 4
 	// FormatLevelStoragelessPeers allows peers without storage, which a collection by an earlier release would not ask.
 	FormatLevelStoragelessPeers = 5
+	// FormatLevelACLs allows POSIX ACLs, whose mask an earlier release would take for the permissions of the group.
+	FormatLevelACLs = 5
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key
@@ -114,6 +117,16 @@ func raiseClusterLevel(ctx context.Context, ring pointer.Ring) (level uint32, ou
 		return level, nil, err
 	}
 	return pki.MaxFormatLevel, nil, nil
+}
+
+// RequireFormatLevel fails unless the cluster has requiredLevel, or can rise to it now.
+func RequireFormatLevel(ctx context.Context, ring pointer.Ring, requiredLevel uint32) error {
+	level, outdatedNames, err := raiseClusterLevel(ctx, ring)
+	if err == nil && level < requiredLevel {
+		return errkind.Unsupported.Errorf("the cluster is at format level %d, and this needs level %d; upgrade or revoke these nodes: %s",
+			level, requiredLevel, strings.Join(outdatedNames, ", "))
+	}
+	return err
 }
 
 // loadNodeLevels sets the FormatLevel of each of nodes.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -15,8 +16,8 @@ import (
 const (
 	purgedDirectoryKeyPrefix     = "purged-directory/"
 	purgedDirectoryFormatVersion = 1
-	// maxPermissionChanges bounds a record. Before the oldest of them, only owners pass the directory.
-	maxPermissionChanges = 256
+	// maxPermissionChanges and maxACLBytes bound a record. Before its oldest change, only owners pass the directory.
+	maxPermissionChanges, maxACLBytes = 256, 16 << 10
 )
 
 // PurgedDirectory is what a purge records of a directory, without any name: who could search it, and when. That decides
@@ -24,6 +25,8 @@ const (
 type PurgedDirectory struct {
 	FormatVersion int                `json:"format_version"`
 	Changes       []permissionChange `json:"changes"` // newest first
+
+	aclBytes int
 }
 
 type permissionChange struct {
@@ -33,26 +36,40 @@ type permissionChange struct {
 	UID      uint32         `json:"uid"`
 	GID      uint32         `json:"gid"`
 	Parent   []byte         `json:"parent"`
+	ACL      acl.ACL        `json:"acl,omitempty"`
+}
+
+func (c *permissionChange) getPermissions() acl.Permissions {
+	return acl.Permissions{Mode: c.Mode, UID: c.UID, GID: c.GID, ACL: c.ACL}
 }
 
 // AddEarlierVersion takes the versions of the directory, newest first.
 func (d *PurgedDirectory) AddEarlierVersion(committed pointer.Pointer, root *version.Root) {
 	parent := root.ParentDirectory
-	change := permissionChange{committed.Index, committed.UnixNano, root.Mode, root.UID, root.GID, parent[:]}
+	change := permissionChange{committed.Index, committed.UnixNano, root.Mode, root.UID, root.GID, parent[:], acl.GetStored(root, acl.AccessName)}
 	if count := len(d.Changes); count > 0 {
-		if later := &d.Changes[count-1]; later.Mode == root.Mode && later.UID == root.UID && later.GID == root.GID && id.Identity(later.Parent) == parent {
+		if later := &d.Changes[count-1]; later.getPermissions().Equal(change.getPermissions()) && id.Identity(later.Parent) == parent {
 			*later = change
 			return
 		}
 	}
-	if len(d.Changes) <= maxPermissionChanges { // NewWrite drops the last, which could span skipped ones.
-		d.Changes = append(d.Changes, change)
+	if !d.isFull() {
+		d.Changes, d.aclBytes = append(d.Changes, change), d.aclBytes+len(change.ACL)
 	}
+}
+
+// isFull reports that the last change exceeds a limit. It can span skipped ones.
+func (d *PurgedDirectory) isFull() bool {
+	return len(d.Changes) > maxPermissionChanges || d.aclBytes > maxACLBytes
 }
 
 // NewWrite returns the permanent record of directory.
 func (d *PurgedDirectory) NewWrite(directory id.Identity) pointer.RecordWrite {
-	value, _ := json.Marshal(PurgedDirectory{purgedDirectoryFormatVersion, d.Changes[:min(len(d.Changes), maxPermissionChanges)]}) // integers and bytes always encode
+	changes := d.Changes
+	if d.isFull() {
+		changes = changes[:len(changes)-1]
+	}
+	value, _ := json.Marshal(PurgedDirectory{FormatVersion: purgedDirectoryFormatVersion, Changes: changes}) // integers and bytes always encode
 	return pointer.RecordWrite{Key: purgedDirectoryKeyPrefix + directory.String(), ExpectedRevision: pointer.AnyRevision, Value: value}
 }
 
@@ -79,7 +96,8 @@ func (h *History) loadPurgedDirectory(ctx context.Context, directory id.Identity
 	}
 	for _, change := range decoded.Changes {
 		if change.Index <= index {
-			root := &version.Root{Identity: directory, Kind: version.KindDirectory, Mode: change.Mode, UID: change.UID, GID: change.GID}
+			root := &version.Root{Identity: directory, Kind: version.KindDirectory}
+			change.getPermissions().ApplyTo(root)
 			copy(root.ParentDirectory[:], change.Parent)
 			return tree.Node{Identity: directory, Pointer: pointer.Pointer{Index: change.Index, UnixNano: change.UnixNano}, Root: root}, nil
 		}

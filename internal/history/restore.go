@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -109,6 +110,7 @@ func (r *restoration) findParents(ctx context.Context) error {
 		if parent.To.IsDirectory() {
 			if template = new(*parent.To.Root); !r.Credentials.CanObtainReadAccess(template) {
 				template.Xattrs = nil
+				acl.Copy(template, parent.To.Root)
 			}
 		}
 		r.batch.Parents = append(r.batch.Parents, template)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
@@ -131,7 +132,7 @@ func (d *sourceDirectory) findPermissionBase(destination id.Identity) *localapip
 func (sources batchSources) planPermissionMerges(batch *bulk.Batch, overwrites bool) {
 	for index, source := range sources {
 		entry := &batch.Entries[index]
-		entry.MergePermissions = func(current *version.Root) (mode, uid, gid uint32) {
+		entry.MergePermissions = func(current *version.Root) (*version.Root, error) {
 			merged := &localapipb.Permissions{Mode: current.Mode, Uid: current.UID, Gid: current.GID}
 			base := source.findPermissionBase(current.Identity)
 			// The top of an import may be a temporary directory, which says nothing about its destination.
@@ -142,10 +143,25 @@ func (sources batchSources) planPermissionMerges(batch *bulk.Batch, overwrites b
 					base.Uid, base.Gid = source.permissions.Uid, source.permissions.Gid // Every directory that they create has these.
 				}
 			}
-			if base != nil {
-				merged = localapipb.MergePermissions(base, source.permissions, merged)
+			if base == nil {
+				return current, nil
 			}
-			return merged.Mode, merged.Uid, merged.Gid
+			var needsSourceACLs bool
+			if batch.Namespace.ACLs.IsKnownEnabled() {
+				destination := &localapipb.TransferEntry{Mode: current.Mode, Uid: current.UID}
+				addACLs(destination, current)
+				var err error
+				if needsSourceACLs, err = localapipb.NeedsSourceACLs(base, source.permissions, destination.GetPermissions(), overwrites); err != nil {
+					return nil, err
+				}
+			}
+			result := *current
+			merged = localapipb.MergePermissions(base, source.permissions, merged)
+			if result.Mode, result.UID, result.GID = merged.Mode, merged.Uid, merged.Gid; needsSourceACLs {
+				result.Mode = result.Mode&^0o777 | entry.Template.Mode&0o777
+				acl.Copy(&result, entry.Template)
+			}
+			return &result, nil
 		}
 	}
 }

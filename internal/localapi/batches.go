@@ -100,6 +100,10 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	batch := &stagedBatch{files: map[uint32]*stagedFile{}, Batch: bulk.Batch{Namespace: s.Namespace, Credentials: s.getCredentials(ctx, caller),
 		Path: strings.TrimRight(string(request.Path), "/") + "/", Entries: make([]bulk.Entry, len(request.Entries)), SkipsRefusals: !request.IsAtomic}}
 	batch.IsDryRun = request.IsDryRun
+	keepsACLs, err := s.admitACLs(ctx, request.Entries)
+	if err != nil {
+		return nil, err
+	}
 	for index, entry := range request.Entries {
 		batch.Entries[index] = decodeTransferEntry(entry)
 	}
@@ -109,7 +113,6 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 		batch.sources.planPermissionMerges(&batch.Batch, request.Overwrites)
 	}
 	policy := bulk.Policy{Overwrites: request.Overwrites, FindOrigin: batch.sources.newOriginFinder()}
-	var err error
 	if len(request.BaseWhen) > 0 {
 		if policy.BaseIndex, err = s.ResolveWhen(ctx, string(request.BaseWhen)); err != nil {
 			return nil, err
@@ -126,7 +129,7 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	if err != nil {
 		return nil, err
 	}
-	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(comparison.Result)}, int64(0)
+	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(comparison.Result), KeepsAcls: keepsACLs}, int64(0)
 	batch.outdatedDirectories = comparison.OutdatedDirectories
 	for index := range comparison.OutdatedDirectories {
 		response.OutdatedDirectories = append(response.OutdatedDirectories, uint32(index))

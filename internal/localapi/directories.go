@@ -29,10 +29,11 @@ func (s *Server) handleMkdir(ctx context.Context, caller *rpc.Caller, request *l
 	if request.CreateParents {
 		createDirectory = s.createDirectoryWithParents
 	}
-	return &localapipb.Empty{}, createDirectory(ctx, caller, request.Path, decodeMode(request.Mode))
+	umask := request.UmaskClearedMode & 0o777
+	return &localapipb.Empty{}, createDirectory(ctx, caller, request.Path, namespace.NewNode{Kind: version.KindDirectory, Mode: decodeMode(request.Mode) | umask, Umask: umask})
 }
 
-func (s *Server) createDirectory(ctx context.Context, caller *rpc.Caller, path []byte, mode uint32) error {
+func (s *Server) createDirectory(ctx context.Context, caller *rpc.Caller, path []byte, directory namespace.NewNode) error {
 	location, err := s.resolveWritable(ctx, caller, path, false)
 	if err != nil {
 		return err
@@ -40,19 +41,21 @@ func (s *Server) createDirectory(ctx context.Context, caller *rpc.Caller, path [
 	if location.Node.Exists() {
 		return errkind.Exists
 	}
-	_, err = s.Namespace.Create(ctx, s.getCredentials(ctx, caller), getEntry(location), namespace.NewNode{Kind: version.KindDirectory, Mode: mode})
+	_, err = s.Namespace.Create(ctx, s.getCredentials(ctx, caller), getEntry(location), directory)
 	return err
 }
 
-func (s *Server) createDirectoryWithParents(ctx context.Context, caller *rpc.Caller, path []byte, mode uint32) error {
+func (s *Server) createDirectoryWithParents(ctx context.Context, caller *rpc.Caller, path []byte, directory namespace.NewNode) error {
 	path = bytes.TrimRight(path, "/")
-	err := s.createDirectory(ctx, caller, path, mode)
+	err := s.createDirectory(ctx, caller, path, directory)
 	if separator := bytes.LastIndexByte(path, '/'); errors.Is(err, errkind.NotFound) && separator > 0 {
 		const ownerWriteAndSearch = 0o300
-		if err = s.createDirectoryWithParents(ctx, caller, path[:separator], mode|ownerWriteAndSearch); err != nil {
+		parent := directory
+		parent.Mode, parent.Umask = parent.Mode|ownerWriteAndSearch, parent.Umask&^ownerWriteAndSearch
+		if err = s.createDirectoryWithParents(ctx, caller, path[:separator], parent); err != nil {
 			return err
 		}
-		if err = s.createDirectory(ctx, caller, path, mode); errors.Is(err, errkind.Unavailable) || errors.Is(err, errkind.Overloaded) {
+		if err = s.createDirectory(ctx, caller, path, directory); errors.Is(err, errkind.Unavailable) || errors.Is(err, errkind.Overloaded) {
 			return errkind.MarkPartial(err, "stopped after creating the parent directories")
 		}
 	}

@@ -41,7 +41,8 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 		}
 		// The client reads content after the last event, so the pin lasts until the handle is released.
 		context.AfterFunc(ctx, unpin)
-		encoder := exportEncoder{Request: request, index: index, clusterID: s.ClusterID, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
+		encoder := exportEncoder{Request: request, index: index, clusterID: s.ClusterID, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{},
+			usesACLs: s.Namespace.ACLs.IsKnownEnabled()}
 		return s.getHistory().Walk(ctx, request, index, location, history.Visitor{Enter: func(pair *history.Pair) error {
 			if strings.HasPrefix(pair.Name, bulk.StagingPrefix) {
 				return fs.SkipDir
@@ -59,6 +60,7 @@ type exportEncoder struct {
 	history.Request
 	index     id.CommitIndex
 	clusterID uint64
+	usesACLs  bool
 	versions  *version.Store
 	linkPaths map[id.Identity][]byte // the first path of each file with several names
 }
@@ -70,7 +72,7 @@ func (e *exportEncoder) encodePair(ctx context.Context, pair *history.Pair) (eve
 		event.IsUnreadable = true
 		return event, nil
 	}
-	event.Entry = encodeTransferEntry(e.Credentials, pair.Depth, pair.Name, root)
+	event.Entry = encodeTransferEntry(e.Credentials, pair.Depth, pair.Name, root, e.usesACLs)
 	if event.Entry.HasLinks {
 		if event.Entry.LinkPath = e.linkPaths[root.Identity]; event.Entry.LinkPath != nil {
 			return event, nil

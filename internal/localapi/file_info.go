@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -81,7 +82,7 @@ func encodeFileInfo(credentials *namespace.Credentials, name string, node tree.N
 		CommitIndex: uint64(node.Pointer.Index), CommitUnixNano: node.Pointer.UnixNano, Sequence: root.Sequence,
 		Mode: encodeMode(root), Uid: root.UID, Gid: root.GID, LinkCount: root.LinkCount, Size: root.Content.Size,
 		ModifyUnixSeconds: root.ModifyTime.Unix(), ModifyNanoseconds: uint32(root.ModifyTime.Nanosecond()),
-		Author: []byte(root.Author), Host: []byte(root.Host),
+		Author: []byte(root.Author), Host: []byte(root.Host), AclDeniedMode: acl.GetPermissions(root).FindDeniedMode(),
 	}
 	if root.Kind == version.KindDirectory && credentials.CheckAccess(root, namespace.AccessRead) != nil {
 		hideDirectoryActivity(info)

@@ -122,7 +122,8 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 	credentials := s.getCredentials(ctx, caller)
 	save := namespace.SaveRequest{Replaces: location.Node, RequireExactVersion: true, Content: content, Upload: upload.upload,
 		Directory: location.Parent.Identity, Path: string(request.Destination.GetPath())}
-	node := namespace.NewNode{Kind: version.KindFile, Mode: decodeMode(request.Destination.GetMode()), Content: content, Upload: upload.upload}
+	node := namespace.NewNode{Kind: version.KindFile, Umask: request.Destination.GetUmaskClearedMode() & 0o777, Content: content, Upload: upload.upload}
+	node.Mode = decodeMode(request.Destination.GetMode()) | node.Umask
 	switch {
 	case location.Node.IsLost() && replaces == location.Node.Pointer.Version:
 		saved, err = s.Namespace.ReplaceLost(ctx, credentials, getEntry(location), location.Node, node)

@@ -1,11 +1,15 @@
 package localapi
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
@@ -14,7 +18,8 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-func encodeTransferEntry(credentials *namespace.Credentials, depth int, name string, root *version.Root) *localapipb.TransferEntry {
+// encodeTransferEntry states the absence of an ACL too if usesACLs is set.
+func encodeTransferEntry(credentials *namespace.Credentials, depth int, name string, root *version.Root, usesACLs bool) *localapipb.TransferEntry {
 	entry := &localapipb.TransferEntry{
 		Depth: uint32(depth), Name: []byte(name), Mode: root.Kind.GetTypeBits() | root.Mode, Uid: root.UID, Gid: root.GID, Device: root.Device,
 		ModifySeconds: root.ModifyTime.Unix(), ModifyNanoseconds: uint32(root.ModifyTime.Nanosecond()),
@@ -32,10 +37,42 @@ func encodeTransferEntry(credentials *namespace.Credentials, depth int, name str
 			entry.Xattrs = append(entry.Xattrs, &localapipb.Xattr{Name: []byte(name), Value: value})
 		}
 	}
+	if addACLs(entry, root); usesACLs && len(entry.AccessAcl) == 0 && root.Kind != version.KindSymlink {
+		entry.AccessAcl = acl.NewMinimal(root.Mode)
+	}
 	return entry
 }
 
-// decodeTransferEntry leaves validation to bulk.Batch.Compare.
+func addACLs(entry *localapipb.TransferEntry, root *version.Root) {
+	for _, name := range acl.ListNames(root) {
+		entry.SetACL(name, acl.Get(root, name))
+	}
+}
+
+// admitACLs validates the ACLs of entries, or removes them if the cluster stores none.
+func (s *Server) admitACLs(ctx context.Context, entries []*localapipb.TransferEntry) (keepsACLs bool, err error) {
+	if slices.ContainsFunc(entries, (*localapipb.TransferEntry).HasACLs) {
+		if keepsACLs, err = s.Namespace.ACLs.ReadEnabled(ctx); err != nil {
+			return false, err
+		}
+	}
+	for _, entry := range entries {
+		kind := version.GetKind(entry.Mode)
+		if !keepsACLs || !entry.HasACLs() || kind == version.KindSymlink {
+			entry.AccessAcl, entry.DefaultAcl = nil, nil
+		} else if kind != version.KindDirectory {
+			entry.DefaultAcl = nil
+		}
+		for _, value := range [...]*[]byte{&entry.AccessAcl, &entry.DefaultAcl} {
+			if *value, err = acl.Parse(*value); err != nil {
+				return false, fmt.Errorf("%q: %w", entry.Name, err)
+			}
+		}
+	}
+	return keepsACLs, nil
+}
+
+// decodeTransferEntry follows admitACLs, and leaves other validation to bulk.Batch.Compare.
 func decodeTransferEntry(entry *localapipb.TransferEntry) bulk.Entry {
 	root := &version.Root{
 		Kind: version.GetKind(entry.Mode), Mode: entry.Mode & 0o7777, UID: entry.Uid, GID: entry.Gid, Device: entry.Device,
@@ -45,10 +82,19 @@ func decodeTransferEntry(entry *localapipb.TransferEntry) bulk.Entry {
 		root.Content = version.NewInlineContent(entry.SymlinkTarget)
 	}
 	for _, xattr := range entry.Xattrs {
-		root.Xattrs = append(root.Xattrs, version.Xattr{Name: string(xattr.Name), Value: xattr.Value})
+		if !acl.IsName(string(xattr.Name)) {
+			root.Xattrs = append(root.Xattrs, version.Xattr{Name: string(xattr.Name), Value: xattr.Value})
+		}
+	}
+	deniedMode := entry.AclDeniedMode
+	if entry.HasACLs() {
+		slices.SortFunc(root.Xattrs, func(first, second version.Xattr) int { return strings.Compare(first.Name, second.Name) })
+		acl.Set(root, acl.AccessName, entry.AccessAcl)
+		acl.Set(root, acl.DefaultName, entry.DefaultAcl)
+		deniedMode &^= root.Mode
 	}
 	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, Size: entry.Size, LinkPath: string(entry.LinkPath),
-		IsIncomplete: entry.IsIncomplete, ACLDeniedMode: entry.AclDeniedMode}
+		IsIncomplete: entry.IsIncomplete, ACLDeniedMode: deniedMode}
 }
 
 func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {

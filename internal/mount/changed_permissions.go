@@ -1,11 +1,11 @@
 package mount
 
 import (
-	"sync/atomic"
+	"cmp"
+	"slices"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -22,22 +22,47 @@ import (
 // permissionCheckDuration is how long after a change of a directory's permissions the daemon checks them.
 const permissionCheckDuration = 10 * time.Second
 
-// sentPermissions are those of the last reply about a directory. The lock of inodeTable guards them.
+// sentPermissions are those of the last reply about a directory. They are immutable.
 type sentPermissions struct {
-	mode  uint32 // zero before the first reply
-	owner fuse.Owner
-	// changeTime is when a reply last differed from the previous one, or nil. It may be read without the lock.
-	changeTime atomic.Pointer[time.Time]
+	acl.Permissions
+	isSent bool
+	// isUnconfirmed states that the last reply about the root has repeated them during an outage.
+	isUnconfirmed bool
+	// changeTime is when a reply last differed from the previous one, and aclChangeTime when an ACL was involved in that.
+	changeTime, aclChangeTime time.Time
 }
 
-func (t *inodeTable) recordPermissions(directory *inode, attributes *fuse.Attr) {
+func getSentPermissions(directory *inode) *sentPermissions {
+	return cmp.Or(directory.State.sentPermissions.Load(), &noSentPermissions)
+}
+
+var noSentPermissions sentPermissions
+
+func (t *inodeTable) recordPermissions(directory *inode, root *version.Root) *sentPermissions {
+	current := acl.GetPermissions(root)
+	if sent := getSentPermissions(directory); sent.isSent && !sent.isUnconfirmed && sent.Equal(current) {
+		return sent
+	}
 	t.Lock()
 	defer t.Unlock()
-	sent := &directory.State.sentPermissions
-	if sent.mode != 0 && (sent.mode != attributes.Mode || sent.owner != attributes.Owner) {
-		sent.changeTime.Store(new(time.Now()))
+	sent := *getSentPermissions(directory)
+	if sent.isSent && !sent.Equal(current) {
+		if sent.changeTime = time.Now(); len(sent.ACL)+len(current.ACL) > 0 {
+			sent.aclChangeTime = sent.changeTime
+		}
 	}
-	sent.mode, sent.owner = attributes.Mode, attributes.Owner
+	current.ACL = slices.Clone(current.ACL) // It shares the memory of the root block.
+	sent.Permissions, sent.isSent, sent.isUnconfirmed = current, true, false
+	directory.State.sentPermissions.Store(&sent)
+	return &sent
+}
+
+func (t *inodeTable) markPermissionsUnconfirmed(directory *inode) {
+	t.Lock()
+	defer t.Unlock()
+	sent := *getSentPermissions(directory)
+	sent.isUnconfirmed = true
+	directory.State.sentPermissions.Store(&sent)
 }
 
 func (t *inodeTable) hasCachedEntries(directory *inode) bool {
@@ -49,8 +74,8 @@ func (t *inodeTable) hasCachedEntries(directory *inode) bool {
 // waitUntilSearchIsChecked delays the GETATTR of a caller whom directory has just shut out, until the kernel's entries in it
 // have expired. If the kernel discards the reply, the caller's walk then sends a LOOKUP.
 func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
-	changeTime := r.Inode.State.sentPermissions.changeTime.Load()
-	if changeTime == nil {
+	changeTime := getSentPermissions(r.Inode).changeTime
+	if changeTime.IsZero() {
 		return nil
 	}
 	if delay := time.Until(changeTime.Add(lease.MaxHold)); delay > 0 && r.fs.inodes.hasCachedEntries(r.Inode) && r.lacksSearchPermission(directory) && !goroutine.Sleep(r, delay) {
@@ -61,7 +86,7 @@ func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
 
 // checkChangedSearchPermission follows a lookup in the request's directory. directory is zero if that has not read it.
 func (r *request) checkChangedSearchPermission(directory tree.Node) error {
-	if changeTime := r.Inode.State.sentPermissions.changeTime.Load(); changeTime == nil || r.Caller.Uid == 0 || time.Since(*changeTime) > permissionCheckDuration {
+	if changeTime := getSentPermissions(r.Inode).changeTime; changeTime.IsZero() || r.Caller.Uid == 0 || time.Since(changeTime) > permissionCheckDuration {
 		return nil
 	}
 	if !directory.Exists() {

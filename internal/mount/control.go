@@ -85,6 +85,9 @@ func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 		out.Attr = newTimeLinkAttributes(view)
 		return nil
 	}
+	if err := r.CheckEnforceable(root); err != nil {
+		return err
+	}
 	r.ReplyWithPastEntry(when, treefs.PastChild{Node: root, PastName: nodes.PastName{Entry: namespace.NewPastEntry(nil, "", root)}}, view, timeout, out)
 	return nil
 }
@@ -124,6 +127,9 @@ func (r *request) lookupVersion(name string, out *fuse.EntryOut) error {
 	}
 	if node.Identity, node.Pointer.Version = node.Root.Identity, versionID; node.IsDirectory() {
 		return errkind.IsDirectory
+	}
+	if err := r.CheckEnforceable(node); err != nil {
+		return err
 	}
 	r.ReplyWithPastEntry(name, treefs.PastChild{Node: node, PastName: nodes.PastName{Entry: namespace.NewPastEntry(nil, name, node)}}, nodes.PastView{}, 0, out)
 	return nil

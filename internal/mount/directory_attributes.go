@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -45,6 +46,7 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 	switch {
 	case r.Inode.IsRoot() && errkind.Of(err) == errkind.Unavailable && !r.readsOutdatedRoot():
 		out.Attr = *r.Inode.State.lastAttributes.Load() // .pumalo is reached through the root.
+		fs.inodes.markPermissionsUnconfirmed(r.Inode)
 	case err != nil:
 		return err
 	case !directory.Exists():
@@ -52,10 +54,13 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		out.Attr = *cmp.Or(r.Inode.State.lastAttributes.Load(), new(newUnknownDirectoryAttributes(inodeNumber)))
 		out.Nlink = 0
 	default:
+		if err := r.CheckEnforceable(directory); err != nil {
+			return err
+		}
 		out.Attr = treefs.NewAttributes(openfile.NewState(directory), inodeNumber)
 		r.Inode.State.lastAttributes.Store(new(out.Attr))
-		fs.inodes.recordPermissions(r.Inode, &out.Attr)
-		if err := r.checkRepeatedPermissions(&out.Attr); err != nil {
+		sent := fs.inodes.recordPermissions(r.Inode, directory.Root)
+		if err := r.checkRepeatedPermissions(&out.Attr, sent.aclChangeTime); err != nil {
 			return err
 		}
 		if err := r.waitUntilSearchIsChecked(directory.Root); err != nil {
@@ -65,7 +70,9 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		if err != nil {
 			return err
 		}
-		if hasCurrentParent && !hasDeferredErrors && !fs.canSuspend && !fs.changes.hasDetached(r.Inode) {
+		// The answer to a concurrent GETXATTR can have the previous ACL, which the kernel would keep with these attributes.
+		hasNewACL := !sent.aclChangeTime.IsZero() && time.Since(sent.aclChangeTime) < lease.MaxHold
+		if hasCurrentParent && !hasNewACL && !hasDeferredErrors && !fs.canSuspend && !fs.changes.hasDetached(r.Inode) {
 			out.SetTimeout(fs.leaseAttributes(r.Inode, directory))
 		}
 	}

@@ -30,7 +30,7 @@ type directoryState struct {
 	deferredErrors map[uint32]error
 	// attributeTimer drops the kernel's attributes when their lease ends.
 	attributeTimer  atomic.Pointer[time.Timer]
-	sentPermissions sentPermissions
+	sentPermissions atomic.Pointer[sentPermissions]
 }
 
 // moveAttempt is a system call whose lookup has asked the kernel to move a directory to another parent.

@@ -50,13 +50,13 @@ func (r *request) getName(name string) openfile.Name {
 
 // Mkdir implements fuse.RawFileSystem.
 func (fs *fileSystem) Mkdir(interrupt <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.serveCreate(interrupt, &input.InHeader, name, namespace.NewNode{Kind: version.KindDirectory, Mode: input.Mode}, out)
+	return fs.serveCreate(interrupt, &input.InHeader, name, namespace.NewNode{Kind: version.KindDirectory, Mode: input.Mode, Umask: input.Umask}, out)
 }
 
 // Mknod implements fuse.RawFileSystem.
 func (fs *fileSystem) Mknod(interrupt <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	kind := version.GetKind(input.Mode)
-	return fs.serveCreate(interrupt, &input.InHeader, name, namespace.NewNode{Kind: kind, Mode: input.Mode, Device: uint64(input.Rdev)}, out)
+	return fs.serveCreate(interrupt, &input.InHeader, name, namespace.NewNode{Kind: kind, Mode: input.Mode, Umask: input.Umask, Device: uint64(input.Rdev)}, out)
 }
 
 // Symlink implements fuse.RawFileSystem.

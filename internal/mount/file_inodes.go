@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // getIdentity differs from the inode's own for a new file whose name another workstation created first.
@@ -48,7 +49,10 @@ func (r *request) attachFile(entry dentry, file *openfile.File, state openfile.S
 	}
 	t.AttachLocked(entry, attached)
 	out.NodeId, out.Attr = file.ID, treefs.NewAttributes(state, state.InodeNumber)
-	out.SetAttrTimeout(attached.State.attributes.getLookupTimeout(state))
+	// Under a new name the kernel keeps the inode's ACL until it refreshes the attributes, and it opens a FIFO without a request.
+	if kind := state.Node.Root.Kind; kind == version.KindFile || kind == version.KindSymlink || !r.fs.Kernel.EnforcesACLs() {
+		out.SetAttrTimeout(attached.State.attributes.getLookupTimeout(state))
+	}
 	return attached
 }
 

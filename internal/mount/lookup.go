@@ -139,7 +139,7 @@ func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.E
 		out.NodeId, out.Attr = r.attachCurrentDirectory(entry, node.Identity), treefs.NewAttributes(openfile.NewState(node), node.Identity.InodeNumber())
 		directory := r.fs.inodes.Get(out.NodeId)
 		directory.State.lastAttributes.Store(new(out.Attr))
-		r.fs.inodes.recordPermissions(directory, &out.Attr)
+		r.fs.inodes.recordPermissions(directory, node.Root)
 	} else {
 		_, err = r.replyWithFileEntry(entry, node, out)
 	}

@@ -66,9 +66,9 @@ func (fs *fileSystem) Create(interrupt <-chan struct{}, input *fuse.CreateIn, na
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		flags, mode := input.Flags, input.Mode
+		flags, mode, umask := input.Flags, input.Mode, input.Umask
 		created, err := changeDirectory(r, func(r *request) (created fuse.CreateOut, err error) {
-			err = r.createAndOpen(name, flags, mode, &created)
+			err = r.createAndOpen(name, flags, mode, umask, &created)
 			return created, err
 		}, fs.discardCreated, r.getUnusedEntry(name))
 		*out = created
@@ -82,12 +82,12 @@ func (fs *fileSystem) discardCreated(created fuse.CreateOut) {
 	fs.Forget(created.NodeId, 1)
 }
 
-func (r *request) createAndOpen(name string, flags, mode uint32, out *fuse.CreateOut) error {
+func (r *request) createAndOpen(name string, flags, mode, umask uint32, out *fuse.CreateOut) error {
 	intent := decodeOpenFlags(flags)
 	open := func(node tree.Node) (*openfile.Handle, error) { return r.openCreated(name, node, intent, out) }
 	for {
 		intent.IsNew, intent.IsExclusive = true, flags&syscall.O_EXCL != 0
-		err := r.fs.openFiles.CreateAndOpen(r, r.getCaller(), r.getName(name), mode, intent, open)
+		err := r.fs.openFiles.CreateAndOpen(r, r.getCaller(), r.getName(name), mode, umask, intent, open)
 		if errkind.Of(err) != errkind.Exists || intent.IsExclusive {
 			return err
 		}

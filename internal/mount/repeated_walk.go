@@ -94,12 +94,13 @@ func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool
 
 // checkRepeatedPermissions follows a GETATTR of a directory. It fails if the kernel could now refuse the caller a walk whose
 // change has committed.
-func (r *request) checkRepeatedPermissions(current *fuse.Attr) error {
+func (r *request) checkRepeatedPermissions(current *fuse.Attr, aclChangeTime time.Time) error {
 	change := r.fs.changes.findOwnChange(r.Caller.Pid)
 	if change == nil || r.Caller.Uid == 0 {
 		return nil
 	}
-	if previous := change.walked.permissions[r.Inode.Identity]; previous == nil || (previous.Mode == current.Mode && previous.Owner == current.Owner) {
+	if previous := change.walked.permissions[r.Inode.Identity]; previous == nil || (previous.Mode == current.Mode && previous.Owner == current.Owner &&
+		aclChangeTime.Before(change.request.GetStartTime())) {
 		return nil
 	}
 	return change.endDivergedWalk()

@@ -21,7 +21,7 @@ func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, ope
 func (n *Namespace) newOperationChange(drafts *tree.Change, operation *namespacepb.Operation) *Change {
 	drafts.Author = tree.Author{User: operation.User, Host: operation.Host}
 	return &Change{
-		namespace: n, drafts: drafts, author: drafts.Author, isPrepared: operation.IsPrepared,
+		namespace: n, drafts: drafts, author: drafts.Author, isPrepared: operation.IsPrepared, umaskClearedMode: operation.UmaskClearedMode,
 		credentials: &Credentials{UID: operation.Uid, GID: operation.Gid, Groups: operation.Groups, User: operation.User},
 	}
 }

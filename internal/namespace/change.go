@@ -22,8 +22,10 @@ type Change struct {
 	author      tree.Author
 	// isPrepared states that the permissions of a create were checked when its file was opened.
 	isPrepared bool
-	directory  id.Identity // see SetDirectory
-	isRestore  bool        // see MarkAsRestore
+	// umaskClearedMode, of a create, is as in acl.Inherit.
+	umaskClearedMode uint32
+	directory        id.Identity // see SetDirectory
+	isRestore        bool        // see MarkAsRestore
 	// isPrediction marks a draft that is never committed; see prediction.go.
 	isPrediction bool
 }

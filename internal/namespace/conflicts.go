@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/storage"
@@ -133,6 +134,9 @@ func (n *Namespace) RecordOverwrite(ctx context.Context, credentials *Credential
 	root.Xattrs = slices.Insert(root.Xattrs, 0, version.Xattr{Name: fileXattr, Value: overwritten.Identity[:]})
 	root.Parent, root.Mode, root.UID, root.GID = overwritten.Pointer.Version, previous.Mode&0o444, previous.UID, previous.GID
 	setWinner(root, n.GetAuthor(credentials))
+	if acl.Store(root, acl.AccessName, acl.GetStored(previous, acl.AccessName)); acl.HasAny(root) && root.Mode&0o070 == 0 {
+		root.Mode &^= acl.GetPermissions(previous).FindDeniedMode() // An empty mask disables the entries.
+	}
 	draft := ConflictDraft{Root: root, SourceIdentities: []id.Identity{overwritten.Identity}}
 	_, err := n.commitConflictRoot(ctx, draft, func(change *tree.Change) { change.RequireSource(sourceIndex) },
 		getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(author.User))

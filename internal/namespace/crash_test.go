@@ -79,7 +79,7 @@ func crashDuringCommit(t *testing.T, cluster *namespacetest.Cluster, step int, v
 	entry := namespace.Entry{Directory: directory.Identity, Name: "file"}
 	leader := findLeader(t, cluster)
 	cluster.Network.SetConditions(simnet.Conditions{MinimumDelay: oneWayDelay, MaximumDelay: oneWayDelay})
-	file := namespace.DeferredFile{Root: *writer.PrepareFile(superuser, directory, entry.Name, 0o644).Root}
+	file := namespace.DeferredFile{Root: *writer.PrepareFile(superuser, directory, entry.Name, 0o644, 0).Root}
 	file.Root.Content = version.NewInlineContent([]byte("whole"))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

@@ -23,13 +23,13 @@ type DeferredFile struct {
 // PrepareFile makes the checks of a create in directory, whose name the caller has just found unused, and commits
 // nothing. It returns an empty file with sequence number zero and no pointer, or a node that does not exist if the create
 // must be committed now.
-func (n *Namespace) PrepareFile(credentials *Credentials, directory tree.Node, name string, mode uint32) tree.Node {
+func (n *Namespace) PrepareFile(credentials *Credentials, directory tree.Node, name string, mode, umask uint32) tree.Node {
 	if !n.DefersCreates() || CheckName(directory.Identity, name) != nil || credentials.CheckDirectory(directory, AccessWrite|AccessExecute) != nil {
 		return tree.Node{}
 	}
-	root := n.newRoot(NewNode{Kind: version.KindFile, Mode: mode})
+	root := n.newRoot(NewNode{Kind: version.KindFile, Mode: mode, Umask: umask})
 	root.Sequence, root.ContentSequence, root.Author, root.Host = 0, 0, credentials.User, n.host
-	credentials.InitializeOwnership(root, directory)
+	credentials.InitializeOwnership(root, directory, mode&umask)
 	return tree.Node{Identity: root.Identity, Root: root}
 }
 

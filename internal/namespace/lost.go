@@ -27,6 +27,7 @@ func (n *Namespace) ReplaceLost(
 			return NewStaleError(target.Node)
 		}
 		change.RequireUpload(node.Upload)
+		change.umaskClearedMode = node.Mode & node.Umask
 		created, err := change.Create(ctx, target, n.newRoot(node), nil)
 		identity = created.Identity
 		return err

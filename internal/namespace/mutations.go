@@ -26,7 +26,7 @@ func (c *Change) Create(ctx context.Context, target Location, root *version.Root
 		return tree.Node{}, errkind.NotPermitted.Errorf("only root may create a device")
 	}
 	if !c.isPrepared {
-		c.credentials.InitializeOwnership(root, target.Parent)
+		c.credentials.InitializeOwnership(root, target.Parent, c.umaskClearedMode)
 	}
 	if setAttributes != nil {
 		if err := setAttributes(c.credentials, root); err != nil {

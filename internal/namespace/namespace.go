@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -42,6 +43,8 @@ type Config struct {
 	GetStolenShare func() float32
 	// RepeatErasure is gc.Collector.RepeatErasure. Nil means that nothing is erased.
 	RepeatErasure func(context.Context) error
+	// ACLMarkerPath is as in acl.NewSetting.
+	ACLMarkerPath string
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
 }
@@ -53,6 +56,8 @@ type Namespace struct {
 	Locks *filelock.Client
 	// Policy enforces checkouts and quotas.
 	Policy *policy.Enforcer
+	// ACLs says whether the cluster has enabled them.
+	ACLs *acl.Setting
 
 	host string
 	// lifetime ends at Close, and with it all background work.
@@ -95,7 +100,7 @@ func New(config Config) *Namespace {
 	}
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, failedOwners: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
-	n.Policy = policy.New(config.Tree, config.Metrics)
+	n.Policy, n.ACLs = policy.New(config.Tree, config.Metrics), acl.NewSetting(config.Tree.Ring, config.ACLMarkerPath)
 	n.removedNames, n.deletedHolders = newRemovedNameCache(), newDeletedHolderCache()
 	n.batches.initialize()
 	n.owned.mergers = map[id.Identity]*tree.LogMerger{}

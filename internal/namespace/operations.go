@@ -25,8 +25,10 @@ type Entry struct {
 
 // NewNode describes a file, directory, symlink or special file to create.
 type NewNode struct {
-	Kind   version.Kind
-	Mode   uint32
+	Kind version.Kind
+	Mode uint32
+	// Umask applies to Mode unless the directory has a default ACL.
+	Umask  uint32
 	Device uint64
 	// Content is the data or the symlink target. Upload, which may be nil, holds its new blocks.
 	Content version.Content
@@ -69,6 +71,7 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 	}
 	pending := n.newPendingOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
 	pending.operation.NewRoot, pending.operation.SourceIndex, pending.upload = n.newRoot(node).Encode(), uint64(node.SourceIndex), node.Upload
+	pending.operation.UmaskClearedMode = node.Mode & node.Umask
 	outcome, err := n.execute(ctx, pending)
 	return outcome.Node, err
 }
@@ -76,7 +79,7 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 func (n *Namespace) newRoot(node NewNode) *version.Root {
 	now := n.Tree.Now()
 	root := &version.Root{
-		Identity: id.NewIdentity(), Sequence: 1, ContentSequence: 1, Kind: node.Kind, Mode: node.Mode & 0o7777, Device: node.Device,
+		Identity: id.NewIdentity(), Sequence: 1, ContentSequence: 1, Kind: node.Kind, Mode: node.Mode &^ node.Umask & 0o7777, Device: node.Device,
 		AccessTime: now, ModifyTime: now, ChangeTime: now, Content: node.Content,
 	}
 	if !node.ModifyTime.IsZero() {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/location"
@@ -36,16 +37,17 @@ type PastEntry struct {
 	Parent *PastEntry
 	Name   string
 
-	identity       id.Identity // zero if the name was unused
-	kind           version.Kind
-	mode, uid, gid uint32
+	identity    id.Identity // zero if the name was unused
+	kind        version.Kind
+	permissions acl.Permissions
 }
 
 // NewPastEntry returns the entry for node, which may not exist, under name in parent.
 func NewPastEntry(parent *PastEntry, name string, node tree.Node) *PastEntry {
 	entry := &PastEntry{Parent: parent, Name: name}
 	if root := node.Root; root != nil {
-		entry.identity, entry.kind, entry.mode, entry.uid, entry.gid = node.Identity, root.Kind, root.Mode, root.UID, root.GID
+		entry.identity, entry.kind, entry.permissions = node.Identity, root.Kind, acl.GetPermissions(root)
+		entry.permissions.ACL = slices.Clone(entry.permissions.ACL)                  // It shares the memory of the root block.
 		if file, _ := findXattr(root, fileXattr); len(file) == len(entry.identity) { // An overwritten version is part of that file's past.
 			entry.identity = id.Identity(file)
 		}
@@ -315,7 +317,7 @@ func (e *pastEvaluation) checkAncestors(ctx context.Context, directory id.Identi
 			return canSearch, canAllSearch, err
 		}
 		canSearch = canSearch && e.getGrantedAccess(node.Root)&AccessExecute != 0
-		canAllSearch = canAllSearch && node.Root.Mode&modeAnyExecute == modeAnyExecute
+		canAllSearch = canAllSearch && Access(acl.GetPermissions(node.Root).GetPublicAccess())&AccessExecute != 0
 		isVisited[directory], directory = true, node.Root.ParentDirectory
 	}
 	return canSearch, canAllSearch, nil
@@ -340,9 +342,13 @@ func (e *pastEvaluation) getGrantedAccess(current *version.Root) (granted Access
 
 // getRevokedAccess returns the access that the entry gave some user, and that current may not.
 func (e *PastEntry) getRevokedAccess(current *version.Root) Access {
-	pastBits := e.mode
-	if current.UID != e.uid || current.GID != e.gid { // Any user may now be in the group, or among the others.
-		pastBits = ((e.mode>>6 | e.mode>>3 | e.mode) & 0o7) * 0o11
+	past, present := e.permissions, acl.GetPermissions(current)
+	if len(past.ACL)+len(present.ACL) > 0 {
+		return Access(acl.FindLostAccess(past, present))
+	}
+	pastBits := past.Mode
+	if current.UID != past.UID || current.GID != past.GID { // Any user may now be in the group, or among the others.
+		pastBits = ((past.Mode>>6 | past.Mode>>3 | past.Mode) & 0o7) * 0o11
 	}
 	lostBits := pastBits &^ current.Mode
 	return Access(lostBits>>3|lostBits) & allAccess

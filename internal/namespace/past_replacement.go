@@ -7,6 +7,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/policy"
@@ -169,9 +170,8 @@ func (e *pastEvaluation) loadNextHolder(ctx context.Context, deleted tree.Node, 
 	// Without a majority, the last known version of a deleted file may not be its last.
 	if isImmediate && skip == skipNone && e.current != nil && holder.Exists() && holder.Pointer.Version.IsZero() {
 		last := holder.Root
-		holder.Root = &version.Root{
-			Identity: last.Identity, Kind: last.Kind, Mode: last.Mode, UID: last.UID, GID: last.GID, ParentDirectory: last.ParentDirectory, Links: last.Links,
-		}
+		holder.Root = &version.Root{Identity: last.Identity, Kind: last.Kind, ParentDirectory: last.ParentDirectory, Links: last.Links}
+		acl.GetPermissions(last).ApplyTo(holder.Root)
 		e.deletedHolders.Set(deleted.Identity, holder)
 	}
 	e.nextHolders[step] = holder

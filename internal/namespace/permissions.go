@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -55,23 +56,15 @@ func (c *Credentials) isInGroup(gid uint32) bool {
 // IsOwnerOrRoot reports whether the credentials may change the attributes of root.
 func (c *Credentials) IsOwnerOrRoot(root *version.Root) bool { return c.IsRoot() || c.UID == root.UID }
 
-// CheckAccess fails with errkind.AccessDenied unless the mode of root grants every bit of access.
+// CheckAccess fails with errkind.AccessDenied unless the mode and the ACL of root grant every bit of access.
 func (c *Credentials) CheckAccess(root *version.Root, access Access) error {
-	var granted Access
-	switch {
-	case c.IsRoot():
-		granted = AccessRead | AccessWrite
-		if root.Kind == version.KindDirectory || root.Mode&modeAnyExecute != 0 {
-			granted |= AccessExecute
-		}
-	case c.UID == root.UID:
-		granted = Access(root.Mode >> 6)
-	case c.isInGroup(root.GID):
-		granted = Access(root.Mode >> 3)
-	default:
-		granted = Access(root.Mode)
+	var isGranted bool
+	if c.IsRoot() {
+		isGranted = access&AccessExecute == 0 || root.Kind == version.KindDirectory || root.Mode&modeAnyExecute != 0
+	} else {
+		isGranted = acl.GetPermissions(root).Grants(c.UID, c.isInGroup, uint32(access))
 	}
-	if access&^granted&7 != 0 {
+	if !isGranted {
 		return errkind.AccessDenied
 	}
 	return nil
@@ -85,6 +78,12 @@ func (c *Credentials) CanObtainReadAccess(root *version.Root) bool {
 // GrantsWiderAccess reports whether root may grant access, a single bit, to a user to whom limit denies it. The owner of root
 // counts as a member of its group.
 func GrantsWiderAccess(root, limit *version.Root, access Access) bool {
+	if granted, limited := acl.GetPermissions(root), acl.GetPermissions(limit); len(granted.ACL)+len(limited.ACL) > 0 {
+		if root.GID == limit.GID && bytes.Equal(granted.ACL, limited.ACL) && limit.Mode>>3&uint32(access) != 0 {
+			granted.UID = limit.UID // Two users' files with one inherited ACL are equivalent.
+		}
+		return Access(acl.FindLostAccess(granted, limited))&access != 0
+	}
 	groupBit, othersBit := uint32(access)<<3, uint32(access)
 	if limit.Mode&groupBit != 0 && limit.Mode&othersBit != 0 {
 		return false
@@ -136,9 +135,10 @@ var protectsSymlinks = func() bool {
 }
 
 // InitializeOwnership sets the owner, group, link count and parent of root, which is new in directory, and applies
-// the rules of a set-group-ID directory to its mode.
-func (c *Credentials) InitializeOwnership(root *version.Root, directory tree.Node) {
+// the rules of a set-group-ID directory and the directory's default ACL. umaskClearedMode is as in acl.Inherit.
+func (c *Credentials) InitializeOwnership(root *version.Root, directory tree.Node, umaskClearedMode uint32) {
 	root.UID, root.GID, root.LinkCount = c.UID, c.GID, 1
+	acl.Inherit(root, directory.Root, umaskClearedMode)
 	isDirectory := root.Kind == version.KindDirectory
 	if isDirectory {
 		root.LinkCount, root.ParentDirectory = 2, directory.Identity

@@ -5,6 +5,7 @@ import (
 	"context"
 	"path"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -90,7 +91,7 @@ func (n *Namespace) findOrCreateSuccessor(
 			return checkSuccessor(credentials, entry.Name, successor, removed.Root)
 		}
 		// Undoing the removal needs no permission, as it would have failed on a local disk. A later restriction applies.
-		if previous, current := removed.parent, parent.Root; previous.Mode != current.Mode || previous.UID != current.UID || previous.GID != current.GID {
+		if !acl.GetPermissions(removed.parent).Equal(acl.GetPermissions(parent.Root)) {
 			if err := credentials.CheckDirectory(parent, AccessWrite|AccessExecute); err != nil {
 				return err
 			}

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// Extended attributes exist in the user and trusted namespaces. ACLs and security labels are refused, because
+// Extended attributes exist in the user and trusted namespaces, and as POSIX ACLs. Security labels are refused, because
 // storing one that is not enforced would misstate who has access.
 const (
 	userXattrPrefix    = "user."
@@ -26,7 +27,7 @@ const (
 	XattrReplace
 )
 
-// IsStoredXattr reports whether name is in a namespace that files can have.
+// IsStoredXattr reports whether name is in the user or the trusted namespace.
 func IsStoredXattr(name string) bool {
 	return strings.HasPrefix(name, userXattrPrefix) || strings.HasPrefix(name, trustedXattrPrefix)
 }
@@ -46,7 +47,7 @@ func GetXattr(credentials *Credentials, root *version.Root, name string) ([]byte
 	return value, nil
 }
 
-// ListXattrs returns the names of the extended attributes that credentials may see.
+// ListXattrs returns the names of the extended attributes that credentials may see, apart from ACLs.
 func ListXattrs(credentials *Credentials, root *version.Root) (names []string) {
 	for _, xattr := range root.Xattrs {
 		if isXattrVisible(credentials, xattr.Name) {
@@ -56,8 +57,11 @@ func ListXattrs(credentials *Credentials, root *version.Root) (names []string) {
 	return names
 }
 
-// SetXattr returns the edit that sets an extended attribute.
+// SetXattr returns the edit that sets an extended attribute. For an ACL, the caller checks Namespace.ACLs.
 func SetXattr(name string, value []byte, mode XattrMode) AttributeEdit {
+	if acl.IsName(name) {
+		return setACL(name, value)
+	}
 	xattr := version.Xattr{Name: name, Value: bytes.Clone(value)}
 	return func(credentials *Credentials, root *version.Root) error {
 		if err := checkXattrWrite(credentials, root, name); err != nil {
@@ -75,20 +79,59 @@ func SetXattr(name string, value []byte, mode XattrMode) AttributeEdit {
 		default:
 			xattrs = slices.Insert(xattrs, position, xattr)
 		}
-		size := 0
-		for _, xattr := range xattrs {
-			size += len(xattr.Name) + len(xattr.Value)
-		}
-		if size > version.MaxXattrBytes {
-			return errkind.NoSpace.Errorf("extended attributes would take %d bytes; the limit is %d", size, version.MaxXattrBytes)
+		if err := checkXattrSize(xattrs); err != nil {
+			return err
 		}
 		root.Xattrs = xattrs
 		return nil
 	}
 }
 
+func checkXattrSize(xattrs []version.Xattr) error {
+	size := 0
+	for _, xattr := range xattrs {
+		size += len(xattr.Name) + len(xattr.Value)
+	}
+	if size > version.MaxXattrBytes {
+		return errkind.NoSpace.Errorf("extended attributes would take %d bytes; the limit is %d", size, version.MaxXattrBytes)
+	}
+	return nil
+}
+
+// setACL returns the edit that sets the ACL under name, or removes it if value has no entries.
+func setACL(name string, value []byte) AttributeEdit {
+	parsed, parseErr := acl.Parse(value)
+	return func(credentials *Credentials, root *version.Root) error {
+		switch isMisplaced := name == acl.DefaultName && root.Kind != version.KindDirectory; {
+		case parseErr != nil:
+			return parseErr
+		case root.Kind == version.KindSymlink:
+			return errkind.Unsupported.Errorf("a symlink has no ACL")
+		case isMisplaced && len(parsed) > 0:
+			return errkind.AccessDenied.Errorf("only a directory has a default ACL")
+		case isMisplaced:
+			return nil
+		case !credentials.IsOwnerOrRoot(root):
+			return errkind.NotPermitted
+		}
+		edited := *root
+		acl.Set(&edited, name, parsed)
+		if name == acl.AccessName && len(parsed) > 0 {
+			_ = Attributes{Mode: &edited.Mode}.Apply(credentials, &edited) // The owner may always set the mode.
+		}
+		if err := checkXattrSize(edited.Xattrs); err != nil {
+			return err
+		}
+		*root = edited
+		return nil
+	}
+}
+
 // RemoveXattr returns the edit that removes an extended attribute.
 func RemoveXattr(name string) AttributeEdit {
+	if acl.IsName(name) {
+		return setACL(name, nil)
+	}
 	return func(credentials *Credentials, root *version.Root) error {
 		if !IsStoredXattr(name) {
 			return errkind.NoAttribute

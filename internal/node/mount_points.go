@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/keeper"
@@ -60,4 +62,16 @@ func ReleaseMountPoints(config *Config) error {
 		err = errors.Join(err, mount.ReleaseMountPoint(config.Peer.Mount))
 	}
 	return err
+}
+
+// aclSettingTimeout is how long a start waits for the ring before it mounts without ACLs.
+const aclSettingTimeout = 5 * time.Second
+
+// readACLSetting precedes the mounts of a start, because the kernel negotiates ACLs only once.
+func (p *peer) readACLSetting() {
+	ctx, cancel := context.WithTimeout(p.lifetime, aclSettingTimeout)
+	defer cancel()
+	if _, err := p.namespace.ACLs.ReadEnabled(ctx); err != nil {
+		p.logger.Info("mounting without ACLs, because the ring has not said whether they are enabled", "error", err)
+	}
 }

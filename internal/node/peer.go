@@ -83,6 +83,7 @@ func (p *peer) start(ctx context.Context) error {
 	versions.AllowPatchesIf(func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches })
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
+		ACLMarkerPath:  filepath.Join(p.config.DataDirectory, "acl-enabled"),
 		GetLoad:        getLoadPerCore,
 		GetStolenShare: new(slowness.StealMeter).GetStolenShare,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
@@ -236,6 +237,9 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return err
 	}
 	p.keeper.CloseUntaken()
+	if p.mounted == nil {
+		p.readACLSetting()
+	}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig, pinnedViews); err != nil {
 		return err
 	}

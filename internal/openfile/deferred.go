@@ -35,14 +35,14 @@ type deferredCreate struct {
 }
 
 // CreateAndOpen creates a regular file, and passes it to open, which must call File.Open for a new file with intent.
-func (t *Table) CreateAndOpen(ctx context.Context, caller Caller, name Name, mode uint32, intent Intent, open func(tree.Node) (*Handle, error)) error {
+func (t *Table) CreateAndOpen(ctx context.Context, caller Caller, name Name, mode, umask uint32, intent Intent, open func(tree.Node) (*Handle, error)) error {
 	c, err := t.beginEntryChange(ctx, caller)
 	if err != nil {
 		return err
 	}
-	node := c.prepareFile(ctx, name, mode, intent)
+	node := c.prepareFile(ctx, name, mode, umask, intent)
 	if !node.Exists() {
-		if node, err = c.create(ctx, name, namespace.NewNode{Kind: version.KindFile, Mode: mode}); err == nil {
+		if node, err = c.create(ctx, name, namespace.NewNode{Kind: version.KindFile, Mode: mode, Umask: umask}); err == nil {
 			_, err = open(node)
 		}
 		return err
@@ -81,7 +81,7 @@ func (d *deferredCreate) removeNameLocked() {
 }
 
 // prepareFile returns the uncommitted file, or a node that does not exist if the create cannot be deferred.
-func (c entryChange) prepareFile(ctx context.Context, name Name, mode uint32, intent Intent) tree.Node {
+func (c entryChange) prepareFile(ctx context.Context, name Name, mode, umask uint32, intent Intent) tree.Node {
 	t := c.table
 	// An exclusive create may be a lock, which must outlive this peer. Appends are live.
 	if intent.IsExclusive || !intent.Truncates || intent.Appends || c.rules.Classify(name.Name) == namespace.RuleLog ||
@@ -92,7 +92,7 @@ func (c entryChange) prepareFile(ctx context.Context, name Name, mode uint32, in
 	if !directory.Exists() {
 		directory, _ = t.loadCommitted(ctx, name.Directory) // The ordinary create reports a failure.
 	}
-	return t.Namespace.PrepareFile(c.credentials, directory, name.Name, mode)
+	return t.Namespace.PrepareFile(c.credentials, directory, name.Name, mode, umask)
 }
 
 func (t *Table) findDeferred(directory id.Identity, name string) *deferredCreate {

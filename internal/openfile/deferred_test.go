@@ -22,7 +22,7 @@ func createExclusiveFile(t *testing.T, table *Table, caller Caller, name string)
 
 // createFile returns the handle of a new file, through which name has been written.
 func createFile(t *testing.T, table *Table, caller Caller, name string, intent Intent) (handle *Handle) {
-	require.NoError(t, table.CreateAndOpen(t.Context(), caller, newRootName(name), 0o600, intent, func(node tree.Node) (_ *Handle, err error) {
+	require.NoError(t, table.CreateAndOpen(t.Context(), caller, newRootName(name), 0o600, 0, intent, func(node tree.Node) (_ *Handle, err error) {
 		file := lookUpFile(t, table, node)
 		defer file.Forget(1)
 		handle, err = file.Open(t.Context(), caller, intent, func() Name { return newRootName(name) }, func() (tree.Node, error) { return node, nil })

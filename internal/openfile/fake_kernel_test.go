@@ -378,7 +378,7 @@ func (k *fakeKernel) openFile(caller Caller, name Name, intent Intent) (opened *
 		switch intent.IsNew = mayCreate && errkind.Of(err) == errkind.NotFound; {
 		case intent.IsNew:
 			return k.send(func() error {
-				return k.table.CreateAndOpen(k.ctx, caller, name, 0o666, intent, func(created tree.Node) (*Handle, error) {
+				return k.table.CreateAndOpen(k.ctx, caller, name, 0o666, 0, intent, func(created tree.Node) (*Handle, error) {
 					k.mu.Lock()
 					inode, err := k.attachInode(caller, name, created)
 					if k.mu.Unlock(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
@@ -77,7 +78,9 @@ func (t *snapshotTable) loadAncestors(ctx context.Context, reader *retention.His
 			if err != nil {
 				return nil, err
 			} else if root != nil {
-				root = &version.Root{Identity: directory, Kind: root.Kind, Mode: root.Mode, UID: root.UID, GID: root.GID, ParentDirectory: root.ParentDirectory}
+				permissions := acl.GetPermissions(root)
+				root = &version.Root{Identity: directory, Kind: root.Kind, ParentDirectory: root.ParentDirectory}
+				permissions.ApplyTo(root)
 			}
 			cached, _ = t.permissions.LoadOrStore(directory, root)
 		}

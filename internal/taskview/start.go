@@ -242,7 +242,7 @@ func (s *start) reserveView(matches func(*view) bool) *view {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range s.views {
-		if v.uid == s.key.uid && !v.isStaged && !v.isReserved && matches(v) {
+		if v.uid == s.key.uid && !v.isStaged && !v.isReserved && !v.PredatesACLs() && matches(v) {
 			v.isReserved = true
 			return v
 		}

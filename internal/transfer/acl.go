@@ -1,54 +1,30 @@
 package transfer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
-// The tree stores no ACL, and the mode of a file with one overstates its rights: the group's bits are those of the mask, and a
-// user whom an entry names falls back on the group or on others. So a copy gets only the bits that no such user is denied.
+// The mode of a file with an ACL overstates its rights. So a copy that cannot have the ACL gets only the bits that no user is denied.
 
 const (
-	posixACLXattrName = "system.posix_acl_access"
-	nfs4ACLXattrName  = "system.nfs4_acl"
+	nfs4ACLXattrName = "system.nfs4_acl"
 
 	groupBits, othersBits = 0o070, 0o007
 )
 
-// aclDecoders return the group's and others' bits of mode that an ACL denies to some user, and all of them for a malformed one.
-var aclDecoders = map[string]func(acl []byte, mode, ownerID uint32) uint32{posixACLXattrName: decodePOSIXDenials, nfs4ACLXattrName: decodeNFS4Denials}
+func isACLName(name string) bool { return acl.IsName(name) || name == nfs4ACLXattrName }
 
-// decodePOSIXDenials reads the format of linux/posix_acl_xattr.h. The group's bits of mode are the mask.
-func decodePOSIXDenials(acl []byte, mode, ownerID uint32) (deniedMode uint32) {
-	const (
-		headerSize, entrySize, formatVersion  = 4, 8, 2
-		tagNamedUser, tagGroup, tagNamedGroup = 0x02, 0x04, 0x08
-	)
-	order := binary.LittleEndian
-	if len(acl)%entrySize != headerSize || order.Uint32(acl) != formatVersion {
-		return groupBits | othersBits
-	}
-	for entry := acl[headerSize:]; len(entry) > 0; entry = entry[entrySize:] {
-		deniedBits := othersBits &^ (uint32(order.Uint16(entry[2:])) & (mode >> 3))
-		switch tag := order.Uint16(entry); {
-		case tag == tagNamedUser && order.Uint32(entry[4:]) != ownerID:
-			deniedMode |= deniedBits<<3 | deniedBits
-		case tag == tagGroup:
-			deniedMode |= deniedBits << 3
-		case tag == tagNamedGroup: // A member of the file's group keeps that group's rights.
-			deniedMode |= deniedBits
-		}
-	}
-	return deniedMode
-}
-
-// decodeNFS4Denials reads the XDR of an array of nfsace4 (RFC 7530). For each right, the first entry that matches a user decides.
-func decodeNFS4Denials(acl []byte, _, _ uint32) (deniedMode uint32) {
+// decodeNFS4Denials returns the group's and others' bits of a mode that an ACL denies to some user, and all of them for a malformed one.
+// It reads the XDR of an array of nfsace4 (RFC 7530). For each right, the first entry that matches a user decides.
+func decodeNFS4Denials(value []byte) (deniedMode uint32) {
 	const (
 		countSize, fixedEntrySize       = 4, 16
 		typeAllow, typeDeny             = 0, 1
@@ -57,7 +33,7 @@ func decodeNFS4Denials(acl []byte, _, _ uint32) (deniedMode uint32) {
 	)
 	order := binary.BigEndian
 	var allowedMode uint32
-	for entry := acl[min(countSize, len(acl)):]; len(entry) >= fixedEntrySize; {
+	for entry := value[min(countSize, len(value)):]; len(entry) >= fixedEntrySize; {
 		entryType, flags, rights, whoLength := order.Uint32(entry), order.Uint32(entry[4:]), order.Uint32(entry[8:]), int(order.Uint32(entry[12:]))
 		if entry = entry[fixedEntrySize:]; whoLength > len(entry) {
 			break
@@ -87,7 +63,7 @@ func FindACLDeniedMode(file *os.File) (uint32, error) {
 		return 0, err
 	}
 	entry := Entry{TransferEntry: encodeStatus(&status)}
-	for name := range aclDecoders {
+	for _, name := range [...]string{acl.AccessName, nfs4ACLXattrName} {
 		if err := entry.readACL(name, func(buffer []byte) (int, error) { return unix.Fgetxattr(int(file.Fd()), name, buffer) }); err != nil {
 			return 0, err
 		}
@@ -95,15 +71,60 @@ func FindACLDeniedMode(file *os.File) (uint32, error) {
 	return entry.AclDeniedMode, nil
 }
 
-// readACL clears the bits of the entry's mode that the extended attribute name denies, if the file has that.
+// readACL adds the ACL in the extended attribute name to the entry, if the file has that. It clears the bits of the mode that it denies.
 func (e *Entry) readACL(name string, read func(buffer []byte) (int, error)) error {
-	acl, err := readSizedValue(read)
-	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) || len(acl) == 0 && err == nil { // NFS lists the name for every file.
+	value, err := readSizedValue(read)
+	switch {
+	case errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) || len(value) == 0 && err == nil: // NFS lists the name for every file.
 		return nil
+	case name == nfs4ACLXattrName:
+		e.dropACL(decodeNFS4Denials(value))
+	case err == nil:
+		if parsed, parseErr := acl.Parse(value); parseErr != nil { // It may be too large.
+			e.dropACL(groupBits | othersBits)
+		} else {
+			e.SetACL(name, parsed)
+		}
 	}
-	e.AclDeniedMode |= e.Mode & aclDecoders[name](acl, e.Mode, e.Uid)
-	e.Mode, e.HasDroppedXattrs = e.Mode&^e.AclDeniedMode, true
 	return err
+}
+
+func (e *Entry) dropACL(deniedMode uint32) {
+	e.AclDeniedMode |= e.Mode & deniedMode
+	e.Mode, e.HasDroppedXattrs = e.Mode&^e.AclDeniedMode, true
+}
+
+// writeACLs gives the file at path, which has the mode of entry already, exactly its ACLs. It reports whether the file system has refused one.
+func writeACLs(path string, entry *localapipb.TransferEntry) (isDropped bool, err error) {
+	if len(entry.AccessAcl)+len(entry.DefaultAcl) == 0 {
+		return false, nil
+	}
+	accessACL := entry.AccessAcl
+	if len(accessACL) == 0 {
+		accessACL = acl.NewMinimal(entry.Mode)
+	}
+	if err = unix.Setxattr(path, acl.AccessName, accessACL, 0); err == nil && getType(entry) == unix.S_IFDIR {
+		err = unix.Setxattr(path, acl.DefaultName, entry.DefaultAcl, 0) // An empty value removes it.
+	}
+	if isXattrRefusal(err) || errors.Is(err, unix.EINVAL) { // A user namespace refuses an ID that it does not map.
+		return entry.HasACLs(), nil
+	}
+	return false, os.NewSyscallError("set the ACL", err)
+}
+
+// getExpectedMode returns the mode that writeACLs leaves on the open file, and false if the file has another access ACL than entry states.
+func getExpectedMode(descriptor int, entry *localapipb.TransferEntry) (mode uint32, hasSameACL bool) {
+	if len(entry.AccessAcl) == 0 {
+		return entry.Mode, true
+	}
+	local, err := readSizedValue(func(buffer []byte) (int, error) { return unix.Fgetxattr(descriptor, acl.AccessName, buffer) })
+	switch {
+	case errors.Is(err, unix.ENOTSUP):
+		return entry.Mode, true
+	case errors.Is(err, unix.ENODATA):
+		return entry.Mode, !entry.HasACLs()
+	}
+	return entry.Mode | entry.AclDeniedMode, bytes.Equal(local, entry.AccessAcl)
 }
 
 // readOpenEntry completes entry with the extended attributes and the ACL of an open file.
@@ -111,4 +132,9 @@ func readOpenEntry(descriptor int, entry *localapipb.TransferEntry) (Entry, erro
 	completed := Entry{TransferEntry: entry}
 	err := completed.readXattrs(getDescriptorPath(descriptor), unix.Listxattr, unix.Getxattr)
 	return completed, err
+}
+
+func supportsACLs(descriptor int) bool {
+	_, err := unix.Fgetxattr(descriptor, acl.AccessName, nil)
+	return !errors.Is(err, unix.ENOTSUP)
 }

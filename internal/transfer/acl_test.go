@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
 const testOwnerID = 1000
@@ -28,9 +30,13 @@ func TestPOSIXACLClearsWhatItDeniesToAnyUser(t *testing.T) {
 	} {
 		acl, err := binary.Append([]byte{2, 0, 0, 0}, binary.LittleEndian, test.entries)
 		require.NoError(t, err)
-		require.Equal(t, test.expectedMode, test.mode&^decodePOSIXDenials(acl, test.mode, testOwnerID), name)
+		entry := &localapipb.TransferEntry{Mode: test.mode, Uid: testOwnerID}
+		entry.SetACL("system.posix_acl_access", acl)
+		require.Equal(t, test.expectedMode, entry.Mode, name)
 	}
-	require.EqualValues(t, 0o077, decodePOSIXDenials([]byte{2, 0, 0}, 0o777, testOwnerID))
+	malformed := Entry{TransferEntry: &localapipb.TransferEntry{Mode: 0o777}}
+	require.NoError(t, malformed.readACL("system.posix_acl_access", func(buffer []byte) (int, error) { return max(copy(buffer, "\x02\x00\x00"), 3), nil }))
+	require.EqualValues(t, 0o700, malformed.Mode)
 }
 
 func TestNFS4ACLClearsWhatItDeniesToAnyUser(t *testing.T) {
@@ -54,9 +60,9 @@ func TestNFS4ACLClearsWhatItDeniesToAnyUser(t *testing.T) {
 			acl, _ = binary.Append(acl, binary.BigEndian, []uint32{entry.entryType, entry.flags, entry.rights, uint32(len(entry.who))})
 			acl = append(append(acl, entry.who...), make([]byte, -len(entry.who)&3)...)
 		}
-		require.Equal(t, test.expectedMode, 0o777&^decodeNFS4Denials(acl, 0o777, testOwnerID), name)
+		require.Equal(t, test.expectedMode, 0o777&^decodeNFS4Denials(acl), name)
 		for length := range acl {
-			require.Zero(t, 0o777&^decodeNFS4Denials(acl[:length], 0o777, testOwnerID)&^test.expectedMode, "%s, cut to %d bytes", name, length)
+			require.Zero(t, 0o777&^decodeNFS4Denials(acl[:length])&^test.expectedMode, "%s, cut to %d bytes", name, length)
 		}
 	}
 }

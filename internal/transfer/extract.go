@@ -80,7 +80,9 @@ type localDirectory struct {
 	isCreated  bool // by this export, or by one that was interrupted
 	// mergedPermissions, if not nil, are those that a directory which existed before is changed to.
 	mergedPermissions *localapipb.Permissions
-	userCount         atomic.Int32
+	// takesSourceACLs is set if the ACLs of its source follow mergedPermissions.
+	takesSourceACLs bool
+	userCount       atomic.Int32
 	// hasProblems is set if an entry in or below the directory is left out.
 	hasProblems atomic.Bool
 
@@ -389,6 +391,9 @@ func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirect
 			x.reportError(directory.event, x.setAttributes(directory.descriptor, directory.event.Entry))
 		} else if directory.mergedPermissions != nil && ctx.Err() == nil {
 			x.reportError(directory.event, unix.Fchmod(directory.descriptor, directory.mergedPermissions.Mode))
+			if directory.takesSourceACLs {
+				x.reportError(directory.event, x.setACLs(directory.descriptor, directory.event.Entry))
+			}
 		}
 		if x.ListsMissing {
 			x.noteMissingNames(directory)

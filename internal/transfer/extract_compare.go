@@ -73,13 +73,14 @@ func isZero(file *os.File, offset, end int64) bool {
 // hasAttributes reports whether the open file has those permissions and extended attributes of entry that setAttributes could give it.
 func hasAttributes(descriptor int, entry *localapipb.TransferEntry) bool {
 	var status unix.Stat_t
-	if unix.Fstat(descriptor, &status) != nil || !matchesStatus(entry, &status) || (status.Mode^entry.Mode)&0o777 != 0 {
+	mode, hasSameACL := getExpectedMode(descriptor, entry)
+	if !hasSameACL || unix.Fstat(descriptor, &status) != nil || !matchesStatus(entry, &status) || (status.Mode^mode)&0o777 != 0 {
 		return false
 	}
 	if status.Gid != entry.Gid && canSetGroup(entry.Gid) {
 		return false
 	}
-	if isRoot && (status.Uid != entry.Uid || status.Mode != entry.Mode) {
+	if isRoot && (status.Uid != entry.Uid || status.Mode != mode) {
 		return false
 	}
 	if _, err := unix.Fgetxattr(descriptor, fetchRecordXattrName, nil); errors.Is(err, unix.ENOTSUP) {

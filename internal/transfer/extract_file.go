@@ -127,7 +127,7 @@ func (x *Extractor) createNode(ctx context.Context, top *localDirectory, parent 
 	case getType(entry) == unix.S_IFLNK:
 		err = unix.Symlinkat(string(entry.SymlinkTarget), parent, name)
 	default:
-		err = createSpecialFile(parent, name, entry)
+		err = x.createSpecialFile(parent, name, entry)
 	}
 	if err == nil && isRoot {
 		err = unix.Fchownat(parent, name, int(entry.Uid), int(entry.Gid), unix.AT_SYMLINK_NOFOLLOW)
@@ -141,7 +141,7 @@ func (x *Extractor) createNode(ctx context.Context, top *localDirectory, parent 
 	return unix.UtimesNanoAt(parent, name, getTimes(entry), unix.AT_SYMLINK_NOFOLLOW)
 }
 
-func createSpecialFile(parent int, name string, entry *localapipb.TransferEntry) error {
+func (x *Extractor) createSpecialFile(parent int, name string, entry *localapipb.TransferEntry) error {
 	if err := unix.Mknodat(parent, name, getType(entry), int(entry.Device)); err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func createSpecialFile(parent int, name string, entry *localapipb.TransferEntry)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(unix.Chmod(getDescriptorPath(descriptor), entry.Mode&0o777), unix.Close(descriptor))
+	return cmp.Or(unix.Chmod(getDescriptorPath(descriptor), entry.Mode&0o777), x.setACLs(descriptor, entry), unix.Close(descriptor))
 }
 
 func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
@@ -258,8 +258,16 @@ func (x *Extractor) setAttributes(descriptor int, entry *localapipb.TransferEntr
 			mode &^= unix.S_ISUID | unix.S_ISGID
 		}
 	}
-	if err := unix.Fchmod(descriptor, mode); err != nil {
+	if err := cmp.Or(unix.Fchmod(descriptor, mode), x.setACLs(descriptor, entry)); err != nil {
 		return err
 	}
 	return unix.UtimesNano(getDescriptorPath(descriptor), getTimes(entry))
+}
+
+func (x *Extractor) setACLs(descriptor int, entry *localapipb.TransferEntry) error {
+	isDropped, err := writeACLs(getDescriptorPath(descriptor), entry)
+	if isDropped {
+		x.OnDroppedXattrs()
+	}
+	return err
 }

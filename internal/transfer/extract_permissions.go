@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
@@ -54,14 +55,39 @@ func (d *localDirectory) mergePermissions(overwrites bool) error {
 		return nil
 	}
 	merged := limitOwner(localapipb.MergePermissions(base, source, current), current)
-	if proto.Equal(merged, current) {
+	var deferredBits uint32
+	if d.takesSourceACLs, err = d.needsSourceACLs(base, current, overwrites); err != nil {
+		return err
+	} else if d.takesSourceACLs {
+		merged.Mode = merged.Mode&^0o777 | source.Mode&0o777
+		if entry := d.event.Entry; len(entry.AccessAcl) == 0 {
+			entry.AccessAcl = acl.NewMinimal(entry.Mode)
+		}
+		deferredBits = 0o077 &^ current.Mode // They would widen the mask of the previous ACL.
+	} else if proto.Equal(merged, current) {
 		return nil
 	}
-	if err := cmp.Or(unix.Fchown(d.descriptor, int(merged.Uid), int(merged.Gid)), unix.Fchmod(d.descriptor, merged.Mode|current.Mode&ownerBits)); err != nil {
+	if err := cmp.Or(unix.Fchown(d.descriptor, int(merged.Uid), int(merged.Gid)), unix.Fchmod(d.descriptor, merged.Mode&^deferredBits|current.Mode&ownerBits)); err != nil {
 		return fmt.Errorf("set the mode %#o and the owner %d:%d of the directory: %w", merged.Mode, merged.Uid, merged.Gid, err)
 	}
 	d.mergedPermissions = merged
 	return nil
+}
+
+// needsSourceACLs is localapipb.NeedsSourceACLs for the directory, which has the permissions current.
+func (d *localDirectory) needsSourceACLs(base, current *localapipb.Permissions, overwrites bool) (bool, error) {
+	source := d.event.Entry.GetPermissions()
+	if source.AclHash == base.AclHash {
+		return false, nil
+	}
+	local, err := readOpenEntry(d.descriptor, &localapipb.TransferEntry{Mode: current.Mode, Uid: current.Uid})
+	if err != nil {
+		return false, err
+	}
+	// A file system without ACLs has what the last export has left.
+	isUnchanged := proto.Equal(d.earlierRecord.FindDirectory(d.event.Base.GetDirectory()).GetLocal(),
+		&localapipb.Permissions{Mode: local.Mode, Uid: current.Uid, Gid: current.Gid, AclHash: local.GetPermissions().AclHash})
+	return localapipb.NeedsSourceACLs(base, source, local.GetPermissions(), overwrites || isUnchanged)
 }
 
 // newDirectoryBase returns the permissions that the directory has at the end of the export. A local change that the export
@@ -85,6 +111,9 @@ func (d *localDirectory) newDirectoryBase() (*localapipb.DirectoryBase, error) {
 	}
 	local = cmp.Or(d.mergedPermissions, local)
 	entry, err := readOpenEntry(d.descriptor, &localapipb.TransferEntry{Mode: local.Mode, Uid: local.Uid, Gid: local.Gid}) // as an import will see it
+	if source := d.event.Entry; (d.isCreated || d.takesSourceACLs) && len(source.AccessAcl)+len(source.DefaultAcl) > 0 && supportsACLs(d.descriptor) {
+		entry.Mode, entry.AccessAcl, entry.DefaultAcl = local.Mode, source.AccessAcl, source.DefaultAcl // It is about to get them.
+	}
 	base.Local = entry.GetPermissions()
 	return base, err
 }

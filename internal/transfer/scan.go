@@ -30,7 +30,7 @@ type Entry struct {
 	*localapipb.TransferEntry
 	// Path is below the scanned directory, for which it is empty.
 	Path string
-	// HasDroppedXattrs is set if the entry has an ACL or another extended attribute that the tree cannot store.
+	// HasDroppedXattrs is set if the entry has an extended attribute, other than a POSIX ACL, that the tree cannot store.
 	HasDroppedXattrs bool
 	// IsListed is set for a directory in the first batch that has it.
 	IsListed bool
@@ -239,7 +239,7 @@ func (e *Entry) readXattrs(localPath string, list func(string, []byte) (int, err
 				return err
 			}
 			e.Xattrs = append(e.Xattrs, &localapipb.Xattr{Name: name, Value: value})
-		case aclDecoders[string(name)] != nil:
+		case isACLName(string(name)):
 			if err := e.readACL(string(name), func(buffer []byte) (int, error) { return get(localPath, string(name), buffer) }); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/version"
@@ -48,8 +49,7 @@ func (c *Change) mergeDirectory(ctx context.Context, current Node) bool {
 		return false
 	}
 	current.Root, err = tree.Versions.LoadRoot(ctx, current.Pointer.Version)
-	if err != nil || current.Root.UID != base.Root.UID || current.Root.GID != base.Root.GID || current.Root.Mode != base.Root.Mode ||
-		!current.Root.Delegation.Equal(base.Root.Delegation) {
+	if err != nil || !acl.HasSamePermissions(current.Root, base.Root) || !current.Root.Delegation.Equal(base.Root.Delegation) {
 		return false
 	}
 	err = tree.Versions.DiffEntries(ctx, base.Root.Content, current.Root.Content, func(before, after version.Entry) error {

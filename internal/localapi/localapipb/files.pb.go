@@ -176,8 +176,9 @@ type FileInfo struct {
 	Author            []byte                 `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
 	Host              []byte                 `protobuf:"bytes,15,opt,name=host,proto3" json:"host,omitempty"`
 	SymlinkTarget     []byte                 `protobuf:"bytes,16,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
-	Base              *FetchBase             `protobuf:"bytes,17,opt,name=base,proto3" json:"base,omitempty"`                                         // only in the response to a put
-	ReplacedIndex     uint64                 `protobuf:"varint,18,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"` // only from Put: the commit of the version that it replaced
+	Base              *FetchBase             `protobuf:"bytes,17,opt,name=base,proto3" json:"base,omitempty"`                                           // only in the response to a put
+	ReplacedIndex     uint64                 `protobuf:"varint,18,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`   // only from Put: the commit of the version that it replaced
+	AclDeniedMode     uint32                 `protobuf:"varint,40,opt,name=acl_denied_mode,json=aclDeniedMode,proto3" json:"acl_denied_mode,omitempty"` // the bits of mode that the ACL denies to some user
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -334,6 +335,13 @@ func (x *FileInfo) GetBase() *FetchBase {
 func (x *FileInfo) GetReplacedIndex() uint64 {
 	if x != nil {
 		return x.ReplacedIndex
+	}
+	return 0
+}
+
+func (x *FileInfo) GetAclDeniedMode() uint32 {
+	if x != nil {
+		return x.AclDeniedMode
 	}
 	return 0
 }
@@ -846,6 +854,7 @@ type Permissions struct {
 	Mode          uint32                 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
 	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
+	AclHash       uint64                 `protobuf:"fixed64,40,opt,name=acl_hash,json=aclHash,proto3" json:"acl_hash,omitempty"` // zero without ACLs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +906,13 @@ func (x *Permissions) GetUid() uint32 {
 func (x *Permissions) GetGid() uint32 {
 	if x != nil {
 		return x.Gid
+	}
+	return 0
+}
+
+func (x *Permissions) GetAclHash() uint64 {
+	if x != nil {
+		return x.AclHash
 	}
 	return 0
 }
@@ -1573,12 +1589,13 @@ func (x *CloseRequest) GetHandle() uint64 {
 
 // Destination is the path that a put saves, and the version that it replaces there.
 type Destination struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Replaces      []byte                 `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"` // empty: path must not exist
-	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`        // permission bits of a new file
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Path             []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Replaces         []byte                 `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`                                             // empty: path must not exist
+	Mode             uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`                                                    // permission bits of a new file
+	UmaskClearedMode uint32                 `protobuf:"varint,40,opt,name=umask_cleared_mode,json=umaskClearedMode,proto3" json:"umask_cleared_mode,omitempty"` // the requested bits that mode lacks, and gets under a default ACL
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Destination) Reset() {
@@ -1628,6 +1645,13 @@ func (x *Destination) GetReplaces() []byte {
 func (x *Destination) GetMode() uint32 {
 	if x != nil {
 		return x.Mode
+	}
+	return 0
+}
+
+func (x *Destination) GetUmaskClearedMode() uint32 {
+	if x != nil {
+		return x.UmaskClearedMode
 	}
 	return 0
 }
@@ -1797,12 +1821,13 @@ func (x *PutRequest) GetHandle() uint64 {
 }
 
 type MkdirRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	CreateParents bool                   `protobuf:"varint,3,opt,name=create_parents,json=createParents,proto3" json:"create_parents,omitempty"` // also accepts an existing directory
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Path             []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Mode             uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	CreateParents    bool                   `protobuf:"varint,3,opt,name=create_parents,json=createParents,proto3" json:"create_parents,omitempty"`             // also accepts an existing directory
+	UmaskClearedMode uint32                 `protobuf:"varint,40,opt,name=umask_cleared_mode,json=umaskClearedMode,proto3" json:"umask_cleared_mode,omitempty"` // as in Destination
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MkdirRequest) Reset() {
@@ -1854,6 +1879,13 @@ func (x *MkdirRequest) GetCreateParents() bool {
 		return x.CreateParents
 	}
 	return false
+}
+
+func (x *MkdirRequest) GetUmaskClearedMode() uint32 {
+	if x != nil {
+		return x.UmaskClearedMode
+	}
+	return 0
 }
 
 type RenameRequest struct {
@@ -2332,7 +2364,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0fpath_conditions\x18\xe8\a \x03(\v2\x1e.pumalo.localapi.PathConditionR\x0epathConditions\"F\n" +
 	"\rPathCondition\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
-	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\xb1\x04\n" +
+	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\xd9\x04\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x18\n" +
@@ -2353,7 +2385,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x04host\x18\x0f \x01(\fR\x04host\x12%\n" +
 	"\x0esymlink_target\x18\x10 \x01(\fR\rsymlinkTarget\x12.\n" +
 	"\x04base\x18\x11 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x12%\n" +
-	"\x0ereplaced_index\x18\x12 \x01(\x04R\rreplacedIndex\"g\n" +
+	"\x0ereplaced_index\x18\x12 \x01(\x04R\rreplacedIndex\x12&\n" +
+	"\x0facl_denied_mode\x18( \x01(\rR\raclDeniedMode\"g\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04when\x18\x02 \x01(\fR\x04when\x12\x18\n" +
@@ -2395,11 +2428,12 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\n" +
 	" \x01(\x06R\tclusterIdB\r\n" +
-	"\v_local_mode\"E\n" +
+	"\v_local_mode\"`\n" +
 	"\vPermissions\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd5\x01\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x19\n" +
+	"\bacl_hash\x18( \x01(\x06R\aaclHash\"\xd5\x01\n" +
 	"\rDirectoryBase\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x120\n" +
 	"\x04tree\x18\x02 \x01(\v2\x1c.pumalo.localapi.PermissionsR\x04tree\x122\n" +
@@ -2455,11 +2489,12 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\fR\x06slices\x12(\n" +
 	"\x10is_handle_closed\x18\x02 \x01(\bR\x0eisHandleClosed\"&\n" +
 	"\fCloseRequest\x12\x16\n" +
-	"\x06handle\x18\x01 \x01(\x04R\x06handle\"Q\n" +
+	"\x06handle\x18\x01 \x01(\x04R\x06handle\"\x7f\n" +
 	"\vDestination\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\fR\breplaces\x12\x12\n" +
-	"\x04mode\x18\x03 \x01(\rR\x04mode\",\n" +
+	"\x04mode\x18\x03 \x01(\rR\x04mode\x12,\n" +
+	"\x12umask_cleared_mode\x18( \x01(\rR\x10umaskClearedMode\",\n" +
 	"\x12OpenUploadResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\"R\n" +
 	"\fWriteRequest\x12\x16\n" +
@@ -2470,11 +2505,12 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"PutRequest\x12>\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1c.pumalo.localapi.DestinationR\vdestination\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
-	"\x06handle\x18\x03 \x01(\x04R\x06handle\"]\n" +
+	"\x06handle\x18\x03 \x01(\x04R\x06handle\"\x8b\x01\n" +
 	"\fMkdirRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
-	"\x0ecreate_parents\x18\x03 \x01(\bR\rcreateParents\"\x9c\x01\n" +
+	"\x0ecreate_parents\x18\x03 \x01(\bR\rcreateParents\x12,\n" +
+	"\x12umask_cleared_mode\x18( \x01(\rR\x10umaskClearedMode\"\x9c\x01\n" +
 	"\rRenameRequest\x12\x19\n" +
 	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\x12\x1d\n" +

@@ -718,8 +718,11 @@ type TransferEntry struct {
 	FetchRecord       *FetchRecord           `protobuf:"bytes,17,opt,name=fetch_record,json=fetchRecord,proto3" json:"fetch_record,omitempty"`          // of a local directory
 	SourceKey         uint64                 `protobuf:"fixed64,18,opt,name=source_key,json=sourceKey,proto3" json:"source_key,omitempty"`              // identifies a local directory, for the record that the peer keeps of it
 	AclDeniedMode     uint32                 `protobuf:"varint,19,opt,name=acl_denied_mode,json=aclDeniedMode,proto3" json:"acl_denied_mode,omitempty"` // the bits that were cleared in mode, because the local ACL denies them to some user
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As getxattr returns them. An access ACL that equals the mode states that the entry has no ACL, and inherits none.
+	AccessAcl     []byte `protobuf:"bytes,40,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl    []byte `protobuf:"bytes,41,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferEntry) Reset() {
@@ -885,6 +888,20 @@ func (x *TransferEntry) GetAclDeniedMode() uint32 {
 	return 0
 }
 
+func (x *TransferEntry) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *TransferEntry) GetDefaultAcl() []byte {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
+}
+
 type Xattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1045,6 +1062,7 @@ type OpenBatchResponse struct {
 	OutdatedDirectories  []uint32               `protobuf:"varint,4,rep,packed,name=outdated_directories,json=outdatedDirectories,proto3" json:"outdated_directories,omitempty"`     // the entries with a file whose attributes changed in the tree after its fetch
 	UncoveredDirectories []uint32               `protobuf:"varint,30,rep,packed,name=uncovered_directories,json=uncoveredDirectories,proto3" json:"uncovered_directories,omitempty"` // the entries whose destination has other names than those of the batch
 	UncomparedIndexes    []uint32               `protobuf:"varint,31,rep,packed,name=uncompared_indexes,json=uncomparedIndexes,proto3" json:"uncompared_indexes,omitempty"`          // ascending; those of needed_indexes that a dry run completes without their data
+	KeepsAcls            bool                   `protobuf:"varint,40,opt,name=keeps_acls,json=keepsAcls,proto3" json:"keeps_acls,omitempty"`                                         // the batch has POSIX ACLs, and the cluster stores them
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1119,6 +1137,13 @@ func (x *OpenBatchResponse) GetUncomparedIndexes() []uint32 {
 		return x.UncomparedIndexes
 	}
 	return nil
+}
+
+func (x *OpenBatchResponse) GetKeepsAcls() bool {
+	if x != nil {
+		return x.KeepsAcls
+	}
+	return false
 }
 
 type WriteBatchRequest struct {
@@ -1553,7 +1578,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x04host\x18\b \x01(\fR\x04host\x12\x18\n" +
 	"\amessage\x18\t \x01(\fR\amessage\x12)\n" +
 	"\x11is_last_in_commit\x18\n" +
-	" \x01(\bR\x0eisLastInCommit\"\x87\x05\n" +
+	" \x01(\bR\x0eisLastInCommit\"\xc7\x05\n" +
 	"\rTransferEntry\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1575,7 +1600,11 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\ffetch_record\x18\x11 \x01(\v2\x1c.pumalo.localapi.FetchRecordR\vfetchRecord\x12\x1d\n" +
 	"\n" +
 	"source_key\x18\x12 \x01(\x06R\tsourceKey\x12&\n" +
-	"\x0facl_denied_mode\x18\x13 \x01(\rR\raclDeniedMode\"1\n" +
+	"\x0facl_denied_mode\x18\x13 \x01(\rR\raclDeniedMode\x12\x1d\n" +
+	"\n" +
+	"access_acl\x18( \x01(\fR\taccessAcl\x12\x1f\n" +
+	"\vdefault_acl\x18) \x01(\fR\n" +
+	"defaultAcl\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x97\x02\n" +
@@ -1591,14 +1620,16 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\amessage\x18\a \x01(\fR\amessage\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x1e \x01(\bR\bisDryRunB\b\n" +
-	"\x06_umask\"\x9f\x02\n" +
+	"\x06_umask\"\xbe\x02\n" +
 	"\x11OpenBatchResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12%\n" +
 	"\x0eneeded_indexes\x18\x02 \x03(\rR\rneededIndexes\x124\n" +
 	"\x06result\x18\x03 \x01(\v2\x1c.pumalo.localapi.BatchResultR\x06result\x121\n" +
 	"\x14outdated_directories\x18\x04 \x03(\rR\x13outdatedDirectories\x123\n" +
 	"\x15uncovered_directories\x18\x1e \x03(\rR\x14uncoveredDirectories\x12-\n" +
-	"\x12uncompared_indexes\x18\x1f \x03(\rR\x11uncomparedIndexes\"_\n" +
+	"\x12uncompared_indexes\x18\x1f \x03(\rR\x11uncomparedIndexes\x12\x1d\n" +
+	"\n" +
+	"keeps_acls\x18( \x01(\bR\tkeepsAcls\"_\n" +
 	"\x11WriteBatchRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x122\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.pumalo.localapi.FileChunkR\x06chunks\"\x94\x01\n" +

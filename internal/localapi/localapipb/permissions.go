@@ -28,13 +28,13 @@ func (r *FetchRecord) SetDirectory(base *DirectoryBase) {
 
 // GetPermissions returns those of e.
 func (e *TransferEntry) GetPermissions() *Permissions {
-	return &Permissions{Mode: e.Mode & 0o7777, Uid: e.Uid, Gid: e.Gid}
+	return &Permissions{Mode: e.Mode & 0o7777, Uid: e.Uid, Gid: e.Gid, AclHash: e.hashACLs()}
 }
 
 // MergePermissions returns destination with the changes from base to source. If the mode of destination differs from that
 // of base, it gains no permission.
 func MergePermissions(base, source, destination *Permissions) *Permissions {
-	merged := &Permissions{Mode: destination.Mode &^ (base.Mode &^ source.Mode), Uid: destination.Uid, Gid: destination.Gid}
+	merged := &Permissions{Mode: destination.Mode &^ (base.Mode &^ source.Mode), Uid: destination.Uid, Gid: destination.Gid, AclHash: destination.AclHash}
 	addedBits := source.Mode &^ base.Mode
 	if (destination.Mode^base.Mode)&permissionBits != 0 {
 		addedBits &^= permissionBits

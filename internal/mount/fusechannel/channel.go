@@ -70,6 +70,9 @@ type Channel struct {
 // mounting, not the protocol, it uses Name, FsName, AllowOther and Options.
 func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
 	options.MaxWrite, options.Logger = MaxTransferBytes, cmp.Or(options.Logger, log.Default())
+	if options.EnableAcl { // The umask does not apply under a default ACL, so the file system applies it.
+		options.ExtraCapabilities |= fuse.CAP_DONT_MASK
+	}
 	c := &Channel{options: options, fileSystem: fileSystem, directCalls: map[*directCall]struct{}{}, device: -1, stopped: make(chan struct{})}
 	c.protocol = fuse.NewProtocolServer(adapter{fileSystem, c}, &options)
 	return c
@@ -94,6 +97,9 @@ func (c *Channel) Mount(directory string) (err error) {
 
 // GetCapabilities returns the fuse.CAP flags that both the kernel and the options have.
 func (c *Channel) GetCapabilities() uint64 { return c.capabilities.Load() }
+
+// EnforcesACLs reports whether the connection has negotiated POSIX ACLs, which an earlier process may have decided.
+func (c *Channel) EnforcesACLs() bool { return c.options.EnableAcl }
 
 func (c *Channel) closeDevice() {
 	c.deviceMutex.Lock()

@@ -147,7 +147,10 @@ func (r *reader) dispatchRequest(request []byte) {
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if header.Opcode == opcodeInit {
 		// go-fuse stores the negotiated settings without a lock, so this reader stays available and no other starts meanwhile.
-		r.Journal.Save(new(journal.Record), journal.KindInit, 0, func(c *journal.Codec) { c.CodeBytes(&request) })
+		r.Journal.Save(new(journal.Record), journal.KindInit, 0, func(c *journal.Codec) {
+			c.CodeBytes(&request)
+			c.CodeFlags(&r.options.EnableAcl)
+		})
 		r.runHandler(header, request, r.reply[:])
 		r.gate.activeCount.Add(-1)
 		return

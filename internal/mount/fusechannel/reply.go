@@ -53,6 +53,14 @@ func (r adapter) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *
 	return fuse.OK
 }
 
+// GetXAttr answers the query for the root's ACL in that check.
+func (r adapter) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+	if header.Pid == 0 || header.Pid != r.channel.mountingThreadID.Load() {
+		return r.RawFileSystem.GetXAttr(interrupt, header, name, buffer)
+	}
+	return 0, fuse.ENOATTR
+}
+
 // Read sends a fuse.ReadResultVector from its own memory, which fuse.ProtocolServer would first copy.
 func (r adapter) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	result, status := r.RawFileSystem.Read(interrupt, input, buffer)

@@ -118,6 +118,7 @@ func (c *Channel) repeatInit() error {
 	}
 	var request []byte
 	decoder.CodeBytes(&request)
+	decoder.CodeFlags(&c.options.EnableAcl)
 	reply := make([]byte, smallMessageBytes)
 	if _, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); !status.Ok() {
 		return fmt.Errorf("repeat the INIT request: %s", status)

@@ -188,7 +188,7 @@ func (r *request) loadPage(directory tree.Node, after string) ([]treefs.ListedEn
 		return nil, err
 	}
 	for index := range evaluated {
-		if !treefs.IsRevoked(evaluated[index].Access) {
+		if !treefs.IsRevoked(evaluated[index].Access) && r.fs.IsEnforceable(evaluated[index].Node) {
 			page[index].Past = &evaluated[index]
 		}
 	}

@@ -91,7 +91,7 @@ func (fs *fileSystem) addView(index id.CommitIndex) *View {
 func (v *View) CanAddSibling() bool {
 	v.fs.shared.Lock()
 	defer v.fs.shared.Unlock()
-	return v.anchor != nil && v.fs.shared.nextNumber < maxViewsPerFileSystem
+	return v.anchor != nil && !v.PredatesACLs() && v.fs.shared.nextNumber < maxViewsPerFileSystem
 }
 
 // GetDirectory returns the path of a shared view in its file system.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
@@ -189,7 +190,7 @@ func (v *View) listChangedNames(ctx context.Context, beforeVersion id.Version, a
 		return nil, false, err
 	}
 	// The inodes below a directory have its permissions in their namespace.PastEntry.
-	if after.Mode != before.Mode || after.UID != before.UID || after.GID != before.GID {
+	if !acl.HasSamePermissions(after, before) {
 		return nil, true, nil
 	}
 	err = v.fs.Tree.Versions.DiffEntries(ctx, before.Content, after.Content, func(before, after version.Entry) error {

@@ -170,3 +170,8 @@ func (v *View) findSuspects(ctx context.Context, changes *Changes, includesFiles
 	})
 	return suspects
 }
+
+// PredatesACLs reports that the view refuses files with an ACL, which a new one would not.
+func (v *View) PredatesACLs() bool {
+	return !v.fs.Kernel.EnforcesACLs() && v.fs.Namespace.ACLs.IsKnownEnabled()
+}

@@ -99,6 +99,9 @@ func (r *Request[State]) ReadStoredState() (state openfile.State, err error) {
 func (r *Request[State]) ReplyWithPastAttributes(out *fuse.AttrOut) error {
 	state, err := r.ReadStoredState()
 	if err == nil {
+		err = r.CheckEnforceable(state.Node)
+	}
+	if err == nil {
 		out.Attr = r.fs.newPastAttributes(state.Node, r.Inode, r.Inode.View)
 		out.SetTimeout(UnlimitedTimeout)
 	}

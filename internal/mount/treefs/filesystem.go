@@ -5,6 +5,7 @@ package treefs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"syscall"
@@ -64,6 +65,7 @@ type Config struct {
 func (c Config) NewMountOptions() fuse.MountOptions {
 	return fuse.MountOptions{
 		Name: "pumalo", FsName: c.SocketPath, AllowOther: os.Geteuid() == 0, Options: []string{"default_permissions"},
+		EnableAcl:            c.Namespace != nil && c.Namespace.ACLs.IsKnownEnabled(),
 		MaxBackground:        maxBackgroundRequests,
 		EnableSymlinkCaching: true,
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
@@ -128,10 +130,13 @@ func (r *Request[State]) ReportError(err error) fuse.Status {
 		return fuse.Status(errno)
 	}
 	fs, errno := r.fs, errkind.Of(err).Errno()
-	if errno == syscall.EIO || errno == syscall.ENOSPC || errno == syscall.ESTALE {
+	switch {
+	case errno == syscall.EIO || errno == syscall.ENOSPC || errno == syscall.ESTALE:
 		fs.failures.WithLabelValues(unix.ErrnoName(errno)).Inc()
 		fs.Logger.Warn("a call on the mount failed", "operation", r.Operation, "path", fs.Inodes.GetPath(r.Inode), "uid", r.Caller.Uid, "error", err)
-	} else if errno == syscall.EDQUOT || errno == syscall.EACCES && errkind.Of(err) == errkind.CheckedOut {
+	case errors.Is(err, ErrMountPredatesACLs):
+		fs.Logger.Warn("a call on the mount was refused", "operation", r.Operation, "path", fs.Inodes.GetPath(r.Inode), "uid", r.Caller.Uid, "error", err)
+	case errno == syscall.EDQUOT || errno == syscall.EACCES && errkind.Of(err) == errkind.CheckedOut:
 		fs.Logger.Info("a call on the mount was refused", "operation", r.Operation, "uid", r.Caller.Uid, "error", err)
 	}
 	return fuse.Status(errno)

@@ -39,6 +39,9 @@ func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, par
 		}
 		return err
 	})
+	if err == nil {
+		err = r.CheckEnforceable(child)
+	}
 	if origin == RecordedLookup && err == nil {
 		r.fs.Accesses.RecordLookup(r.GetThread().ProcessID, caller.GroupID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name)), child)
 	}

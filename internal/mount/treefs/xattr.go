@@ -3,14 +3,18 @@ package treefs
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 )
 
-// GetXattr answers a GETXATTR of the inode whose state readState returns. The kernel's own queries for capabilities and
-// ACLs cost no network call.
+// GetXattr answers a GETXATTR of the inode whose state readState returns. The kernel's own queries for capabilities
+// cost no network call.
 func (r *Request[State]) GetXattr(name string, readState func() (openfile.State, error)) ([]byte, error) {
+	if acl.IsName(name) && r.fs.Kernel.EnforcesACLs() && !r.Inode.IsSynthetic() {
+		return readACL(name, readState)
+	}
 	if !namespace.IsStoredXattr(name) || r.Inode.IsSynthetic() {
 		return nil, errkind.NoAttribute
 	}
@@ -24,6 +28,18 @@ func (r *Request[State]) GetXattr(name string, readState func() (openfile.State,
 	return namespace.GetXattr(r.GetCredentials(), state.Node.Root, name)
 }
 
+// readACL needs no permission, as a stat does not.
+func readACL(name string, readState func() (openfile.State, error)) ([]byte, error) {
+	state, err := readState()
+	if err != nil {
+		return nil, err
+	}
+	if value := acl.Get(state.Node.Root, name); len(value) > 0 {
+		return value, nil
+	}
+	return nil, errkind.NoAttribute
+}
+
 // ListXattrs is GetXattr for a LISTXATTR.
 func (r *Request[State]) ListXattrs(readState func() (openfile.State, error)) (list []byte, err error) {
 	if r.Inode.IsSynthetic() {
@@ -33,7 +49,7 @@ func (r *Request[State]) ListXattrs(readState func() (openfile.State, error)) (l
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range namespace.ListXattrs(r.GetCredentials(), state.Node.Root) {
+	for _, name := range append(acl.ListNames(state.Node.Root), namespace.ListXattrs(r.GetCredentials(), state.Node.Root)...) {
 		list = append(append(list, name...), 0)
 	}
 	return list, nil

@@ -96,8 +96,9 @@ type Operation struct {
 	Groups           []uint32               `protobuf:"varint,6,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	User             string                 `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	Host             string                 `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
-	NewRoot          []byte                 `protobuf:"bytes,9,opt,name=new_root,json=newRoot,proto3" json:"new_root,omitempty"` // create: the encoded root, without its inherited fields
-	Identity         []byte                 `protobuf:"bytes,10,opt,name=identity,proto3" json:"identity,omitempty"`             // link: the existing file
+	NewRoot          []byte                 `protobuf:"bytes,9,opt,name=new_root,json=newRoot,proto3" json:"new_root,omitempty"`                                // create: the encoded root, without its inherited fields
+	UmaskClearedMode uint32                 `protobuf:"varint,40,opt,name=umask_cleared_mode,json=umaskClearedMode,proto3" json:"umask_cleared_mode,omitempty"` // create: the requested bits that new_root lacks, and gets under a default ACL
+	Identity         []byte                 `protobuf:"bytes,10,opt,name=identity,proto3" json:"identity,omitempty"`                                            // link: the existing file
 	SourceDirectory  []byte                 `protobuf:"bytes,11,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
 	SourceName       []byte                 `protobuf:"bytes,12,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
 	TargetBase       *Base                  `protobuf:"bytes,13,opt,name=target_base,json=targetBase,proto3" json:"target_base,omitempty"` // if set, an existing target must have this content
@@ -210,6 +211,13 @@ func (x *Operation) GetNewRoot() []byte {
 		return x.NewRoot
 	}
 	return nil
+}
+
+func (x *Operation) GetUmaskClearedMode() uint32 {
+	if x != nil {
+		return x.UmaskClearedMode
+	}
+	return 0
 }
 
 func (x *Operation) GetIdentity() []byte {
@@ -910,7 +918,7 @@ var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescrip
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\n" +
-	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xa3\b\n" +
+	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xd1\b\n" +
 	"\tOperation\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .pumalo.namespace.Operation.KindR\x04kind\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x12\n" +
@@ -920,7 +928,8 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\rR\x06groups\x12\x12\n" +
 	"\x04user\x18\a \x01(\tR\x04user\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x19\n" +
-	"\bnew_root\x18\t \x01(\fR\anewRoot\x12\x1a\n" +
+	"\bnew_root\x18\t \x01(\fR\anewRoot\x12,\n" +
+	"\x12umask_cleared_mode\x18( \x01(\rR\x10umaskClearedMode\x12\x1a\n" +
 	"\bidentity\x18\n" +
 	" \x01(\fR\bidentity\x12)\n" +
 	"\x10source_directory\x18\v \x01(\fR\x0fsourceDirectory\x12\x1f\n" +

@@ -51,6 +51,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UmaskClearedMode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UmaskClearedMode))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.StoredRoots) > 0 {
 		for iNdEx := len(m.StoredRoots) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.StoredRoots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -886,6 +893,9 @@ func (m *Operation) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UmaskClearedMode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UmaskClearedMode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1865,6 +1875,25 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UmaskClearedMode", wireType)
+			}
+			m.UmaskClearedMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UmaskClearedMode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3968,6 +3997,25 @@ func (m *Operation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UmaskClearedMode", wireType)
+			}
+			m.UmaskClearedMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UmaskClearedMode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
