@@ -52,6 +52,8 @@ type Change struct {
 	guards       map[string]Guard // by record key
 	isSteered    bool             // see steerRoot
 	isPrediction bool             // of StoreRoots
+	// sendTime is when the root of a steered save is sent to its holders. It is zero once the save has been measured.
+	sendTime time.Time
 	// storedRoots has what UseStoredRoot was given.
 	storedRoots map[id.Identity]StoredRoot
 	// lookedUpNames is nil unless AllowMerges was called.

@@ -80,3 +80,52 @@ func TestFrequentOverwritesShareRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyConcurrentOverwritesThatQueueAreGrouped(t *testing.T) {
+	const saveCount, fileCount, saveInterval = 240, 24, 16 * time.Millisecond
+	for name, test := range map[string]struct {
+		initialDelay, laterDelay time.Duration
+		isSequential, isGrouped  bool
+	}{
+		"queue":       {initialDelay: time.Millisecond, laterDelay: 15 * time.Millisecond, isGrouped: true},
+		"long path":   {initialDelay: 15 * time.Millisecond, laterDelay: 15 * time.Millisecond},
+		"lone writer": {initialDelay: time.Millisecond, laterDelay: 15 * time.Millisecond, isSequential: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := namespacetest.Start(t, namespacetest.Options{PeerCount: 12})
+				ctx, writer, credentials := t.Context(), c.Namespaces[0], &namespace.Credentials{}
+				time.Sleep(time.Minute) // The buckets settle.
+				files := make(chan tree.Node, fileCount)
+				for index := range fileCount {
+					file, err := writer.Create(ctx, credentials, namespace.Entry{Directory: id.RootIdentity, Name: fmt.Sprint(index)}, namespace.NewNode{Kind: version.KindFile})
+					require.NoError(t, err)
+					files <- file
+				}
+				// runSaves returns the store requests for each save.
+				runSaves := func(delay time.Duration) float64 {
+					c.Network.SetConditions(simnet.Conditions{MinimumDelay: delay, MaximumDelay: delay})
+					endpoint := writer.Transport.(*simnet.Endpoint)
+					storeCount := endpoint.GetTrafficByMethod()["replication.Store"].SentMessages
+					var saves sync.WaitGroup
+					for index := range saveCount {
+						saves.Go(func() {
+							file, err := writer.Save(ctx, credentials, namespace.SaveRequest{Replaces: <-files, Content: version.NewInlineContent(fmt.Append(nil, delay, index))})
+							assert.NoError(t, err)
+							files <- file
+						})
+						if time.Sleep(saveInterval); test.isSequential {
+							saves.Wait()
+						}
+					}
+					saves.Wait()
+					return float64(endpoint.GetTrafficByMethod()["replication.Store"].SentMessages-storeCount) / saveCount
+				}
+				runSaves(test.initialDelay)
+				storesPerSave := runSaves(test.laterDelay)
+				t.Logf("%.2f stores for each save", storesPerSave)
+				assert.Equal(t, test.isGrouped, storesPerSave < 1.6)
+			})
+		})
+	}
+}

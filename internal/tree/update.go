@@ -120,6 +120,10 @@ func (t *Tree) commitChange(ctx context.Context, change *Change) (pointer.Commit
 }
 
 func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.Commit, error) {
+	if !change.sendTime.IsZero() {
+		defer t.saveGroups.measureSave(change.sendTime)()
+		change.sendTime = time.Time{}
+	}
 	transaction := &change.Transaction
 	transaction.Epoch = min(transaction.Epoch, t.Ring.GetEpoch())
 	for _, upload := range change.uploads {
