@@ -172,7 +172,7 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 
 	hasFailed, credentials := len(failures) == len(addresses), a.identity.Credentials
 	if hasFailed && ctx.Err() == nil && credentials.ForbidsStorage() && time.Now().After(credentials.GetExpiry()) {
-		a.onMismatch(errkind.Expired.Errorf("the enrollment of peer %s, which has no storage, expired at %s while it did not reach the ring: "+
+		a.onMismatch(errkind.AccessDenied.Errorf("the enrollment of peer %s, which has no storage, expired at %s while it did not reach the ring: "+
 			"run `pumalo join` again, with a current token", credentials.Name, credentials.GetExpiry().Format(time.RFC3339)))
 	}
 

@@ -81,13 +81,16 @@ type storagelessCaller struct {
 	checkInTime time.Time
 }
 
+// getNewestExpiry allows for a renewal after the handshake that presented certificate.
+func getNewestExpiry(certificate *x509.Certificate, request *enrollmentpb.CheckInRequest) time.Time {
+	return time.Unix(max(certificate.NotAfter.Unix(), request.ExpiryUnixSeconds), 0)
+}
+
 // extendStorageless makes the record of a peer without storage outlast its certificate, and then returns a renewed
 // certificate if one is due. Without a ring majority it does neither.
 func (s *Server) extendStorageless(ctx context.Context, certificate x509.Certificate, request *enrollmentpb.CheckInRequest) (renewed []byte) {
 	lifetime := decodeLifetime(request.LifetimeSeconds)
-	if expiry := time.Unix(request.ExpiryUnixSeconds, 0); expiry.After(certificate.NotAfter) {
-		certificate.NotAfter = expiry
-	}
+	certificate.NotAfter = getNewestExpiry(&certificate, request)
 	node := Node{Name: certificate.Subject.CommonName, Role: rpc.RolePeer, PublicKey: certificate.PublicKey.(ed25519.PublicKey), Expiry: certificate.NotAfter}
 	var err error
 	if !pki.ForbidsStorage(&certificate) { // The peer was enrolled with storage, and may return to that.
@@ -122,11 +125,14 @@ func (s *Server) forgetDepartedCallers() {
 	}
 }
 
-// recordCaller fails if caller's certificate forbids the storage that request states.
+// recordCaller fails if caller's certificate forbids the storage that request states, or has expired on an open connection.
 func (s *Server) recordCaller(caller *rpc.Caller, request *enrollmentpb.CheckInRequest) error {
 	key := string(caller.Certificate.RawSubjectPublicKeyInfo)
 	if request.IsStorageless {
 		s.storagelessCallers.Store(key, storagelessCaller{caller.Certificate, time.Now()})
+		if expiry := getNewestExpiry(caller.Certificate, request); time.Now().After(expiry) {
+			return errkind.AccessDenied.Errorf("the certificate of peer %q expired at %s", caller.Name, expiry.Format(time.RFC3339))
+		}
 	} else if s.storagelessCallers.Delete(key); pki.ForbidsStorage(caller.Certificate) {
 		return errkind.AccessDenied.Errorf("the certificate of peer %q allows no storage", caller.Name)
 	}

@@ -78,9 +78,6 @@ func TestStoragelessPeerStaysEnrolledWhileItRunsAndThenLeavesNoState(t *testing.
 		require.False(t, f.newStoragelessAgent("cloud2").RequestBootstrap(t.Context()))
 		require.True(t, newcomer.RequestBootstrap(t.Context()), "the peer without storage has not taken the permission")
 
-		for _, address := range serverAddresses { // TLS refuses an expired certificate.
-			f.ring.Network.SetReachable("cloud1", address, false)
-		}
 		var refusal error
 		agent.RequireBucketBits(12, func(err error) { refusal = err })
 		agent.FindSeeds(t.Context())
