@@ -71,6 +71,7 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 		factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help}).Set(value)
 	}
 	addGauge("peers", "Peers that answer.", float64(report.PeerCount))
+	addGauge("peers_without_storage", "Further peers that only cache, and have run within 90 s.", float64(len(report.PeersWithoutStorage)))
 	addGauge("under_replicated_buckets", "Buckets with fewer than three complete copies.", float64(report.UnderReplicatedBuckets))
 	addGauge("deferred_buckets", "Under-replicated buckets that have an always-on copy, and wait for their absent holders.", float64(report.DeferredBuckets))
 	addGauge("always_on_peers", "Always-on peers that answer.", float64(report.AlwaysOnPeerCount))

@@ -22,9 +22,11 @@ const phaseReady = "ready"
 
 // startMonitoring serves the metrics, the readiness check and the profiles.
 func (p *process) startMonitoring(ctx context.Context) error {
-	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires."},
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if !p.credentials.ForbidsStorage() { // A certificate that lasts for days would raise the alert for a failed renewal.
+		p.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires."},
 			func() float64 { return float64(p.credentials.GetExpiry().Unix()) }))
+	}
 	if p.config.MetricsAddress == "" {
 		return nil
 	}

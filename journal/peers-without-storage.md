@@ -1,0 +1,68 @@
+# Peers without storage
+
+## Problem
+
+Every peer stored other people's data and could get a role. Adding 300 cloud nodes to 200 workstations would move 60% of the
+buckets to them. Their departure would then lose whole copy sets, count as a night, keep every proof of absence and the
+format level waiting until each was revoked, and add a key to every node's `revoked.keys` for good.
+
+## Where such a peer is in the overlay
+
+These options were compared by reading the code; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| An ordinary node with a flag that each chooser of holders or roles checks | Routes and roots would pass through machines that vanish, and pointers would move at each arrival. Over 30 call sites use roots, neighbors or multicasts, and each new one would have to remember the flag |
+| A leaf that is attached to a parent, which forwards multicasts | A vanished leaf stalls every multicast until a timeout, including the searches that reads wait for, and the archive's census |
+| **A leaf that has a table and is in nobody's** | Chosen. Every role that derives from a root or a neighbor excludes it by construction. A probe names it in a field other than `sender`, so not even an older node can add it |
+
+Three choices were left that name the local peer: the substitute of an upload, a directory's owner and the accountant. For the last two a leaf
+nominates its next hop. Without that, a farm of cloud nodes alone would have no owner, and compete by compare-and-swap.
+
+The swarm needed no change, because readers find each other through the holders' answers.
+
+Purges, `top` and `status` must still find the running leaves. Each renews a ring record every 30 s, which is 33 small commits a second for a thousand.
+The caller calls them directly, first with an empty request, so that a silent one costs 3 s once and a slow one gets its time.
+
+## Expiry
+
+An expiring record beside an ordinary certificate would leave a key that is valid for a year and cannot be revoked by name. So the certificate
+is short-lived, and a member extends the record before it renews the certificate. Nothing enters the revocation list. The record has a prefix of its own,
+because proofs of absence and `status` list `enrolled/`, and a farm that replaces 1,000 nodes an hour has 120,000 unexpired records.
+
+The certificate has an organizational unit that older releases do not know, and the enrollment a method that they lack. A flag in the old request would have been ignored,
+and the peer enrolled as a holder.
+
+Two wrong guesses, both about connections that outlive their certificate:
+
+- A member sees the certificate of the handshake, so it would have renewed, with a commit, at every check-in. The request now has the newest expiry.
+- A peer that was paused past its expiry renewed its certificate over a connection that was still open. Check-ins now refuse that.
+
+## Purges
+
+A returning peer with storage starts a whole erasing cycle, which a thousand arrivals cannot do. A leaf has only caches, so it empties them, and needs no mark.
+It raises its fence only once `gc/swept` shows that the holders have the token. Raising it earlier would disable its cache for as long as a cycle fails.
+
+A purge passes over a leaf that is silent for 3 s, so a leaf that finds a gap of 2 s in its own heartbeat reads the demand before it reads its block cache.
+The wait is bounded, because invalidating the kernel's pages can wait for a read that waits for it. A test on real processes passed without that barrier, so the barrier has one on a fake clock.
+
+## Measurements
+
+One machine of 32 cores at a load average of 50 to 130, with the data on tmpfs. 20 peers with storage and 30 new ones without, each limited to `serve_rate = "12MB/s"` so that
+sending is the limit, as on real links. `bench crowd --shot-size 96MiB` runs on the 30. Six of them vanish once one has a third of the shot from its neighbors. The figures are of the 23 other readers.
+
+| Run | `join` until all are mounted, s | Load p50, s | Load p99, s |
+|---|---|---|---|
+| Nothing vanishes | 0.4, 0.6, 1.6, 0.9 | 7.9, 7.7, 8.0, 6.9 | 8.5, 8.6, 8.7, 8.1 |
+| A fifth is frozen with `SIGSTOP` | 0.8, 0.8, 1.0, 1.1 | 7.5, 7.2, 7.2, 7.5 | 8.1, 8.2, 7.7, 8.3 |
+| A fifth is killed | 0.7, 1.1, 0.8 | 6.5, 8.2, 7.4 | 7.3, 9.0, 7.9 |
+| The 30 in a zone of their own | 1.0, 1.2 | 17.0, 16.8 | 19.0, 18.3 |
+| The same, and a fifth is frozen | 0.7, 0.9 | 16.6, 15.6 | 18.0, 16.2 |
+
+The limit is 29 shots over 50 senders, 4.9 s. The others are no slower after a loss, because the holders then serve fewer readers.
+The holders copied nothing in 11 of the 15 runs. In the others they copied 0.7 to 53 KB, the most in a run without a loss. Where the counters were read separately,
+those were hand-overs of the savers' substitute copies, and nothing was pulled.
+
+A zone cuts what the holders send from 13 shots to 3.5 to 4.7, and the limit is then 7 s, as the 30 send the rest. The measured 17 s and the four copies, where one would do, are not explained.
+
+1,000 `pumalo join` processes with one token took 1.3, 1.2 and 1.2 s on three members.
