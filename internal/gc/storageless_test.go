@@ -42,7 +42,7 @@ func runWithLeaf(t *testing.T, test func(t *testing.T, f *fixture, isListed *ato
 }
 
 func (f *fixture) isCachedOnLeaf(hash id.Hash) bool {
-	_, isCached := f.Peers[leafIndex].Cache.Get(blockslice.NewWholeRequest(hash))
+	_, isCached := f.Peers[leafIndex].Cache.Get(blockslice.NewWholeRequest(hash), nil)
 	return isCached
 }
 
