@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -141,6 +140,9 @@ func (c *serverConnection) readRequest(header frameHeader) error {
 		c.respond(header, route.Method, response, err, sendOptions{})
 		return nil
 	}
+	if route.Method.TriesInline && c.tryInline(header, route, payload) {
+		return nil
+	}
 
 	next := &task{connection: c, header: header, route: route, payload: payload, ctx: c.lifetime}
 	c.mutex.Lock()
@@ -158,10 +160,30 @@ func (c *serverConnection) readRequest(header frameHeader) error {
 		next.ctx = WithProgressReporter(next.ctx, func() { c.queue.sendControlFrame(frameHeader{frameType: framePong, callID: header.callID}) })
 	}
 	if route.Method.Bulk {
-		next.ctx = context.WithValue(next.ctx, handlerScopeKey{}, &next.scope)
+		next.ctx = context.WithValue(next.ctx, handlerStateKey{}, &next.state)
 	}
 	c.server.submitTask(next)
 	return nil
+}
+
+// tryInline reports whether it has answered the request. The reader cannot wait for space in the queue, so it tries only
+// while there is some, and no worker can take it.
+func (c *serverConnection) tryInline(header frameHeader, route *Route, payload []byte) bool {
+	c.mutex.Lock()
+	hasWorkers := c.activeCount > 0
+	c.mutex.Unlock()
+	if hasWorkers || c.queue.isFull() {
+		return false
+	}
+	state := &handlerState{isInlineAttempt: true}
+	defer state.scope.Close()
+	response, err := route.Handler(context.WithValue(c.lifetime, handlerStateKey{}, state), &c.caller, payload)
+	if errors.Is(err, ErrWouldBlock) {
+		return false
+	}
+	c.releaseBudget(header.size)
+	c.respond(header, route.Method, response, err, sendOptions{})
+	return true
 }
 
 // admitRequest applies the limits on concurrent requests. After success the caller must call releaseBudget.
@@ -218,7 +240,7 @@ type task struct {
 	payload    []byte
 	ctx        context.Context
 	cancel     context.CancelFunc // nil if ctx is the connection's
-	scope      blockbuffer.Scope
+	state      handlerState
 }
 
 func (t *task) run() {
@@ -236,7 +258,7 @@ func (t *task) run() {
 	if !errors.Is(t.ctx.Err(), context.Canceled) {
 		c.respond(t.header, t.route.Method, response, err, sendOptions{mayWait: true, isBusy: isBusy})
 	}
-	t.scope.Close()
+	t.state.scope.Close()
 	if t.cancel != nil {
 		t.cancel()
 	}

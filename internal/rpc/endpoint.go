@@ -111,6 +111,7 @@ func (e *Endpoint) dial(ctx context.Context, address string) (*stream, error) {
 		_ = connection.Close()
 		return nil, fmt.Errorf("certificate %q has role %s, which may not accept connections", remote.Name, remote.Role)
 	}
+	established.batchesWakeUps = true
 	return established, nil
 }
 

@@ -58,6 +58,12 @@ func (q *frameQueue) wakeSendersLocked() {
 	}
 }
 
+func (q *frameQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.queuedBytes >= queueLimit
+}
+
 // reserve accounts for a frame before it is encoded, so that waiting senders hold no copy of their messages.
 func (q *frameQueue) reserve(ctx context.Context, frameSize int, mayWait bool) error {
 	for {

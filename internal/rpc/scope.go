@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 
 	"github.com/pumalo/pumalo/internal/blockbuffer"
 )
@@ -22,8 +23,23 @@ func (s *ResponseScope) GetBuffer() *blockbuffer.Buffer {
 
 type (
 	responseScopeKey struct{}
-	handlerScopeKey  struct{}
+	handlerStateKey  struct{}
 )
+
+// handlerState is in the context of a handler of a Bulk method.
+type handlerState struct {
+	scope           blockbuffer.Scope
+	isInlineAttempt bool
+}
+
+// ErrWouldBlock ends an attempt to run a handler inline. See Method.TriesInline.
+var ErrWouldBlock = errors.New("the handler would block")
+
+// IsInlineAttempt reports whether the handler that has ctx runs on the connection's reader because of Method.TriesInline.
+func IsInlineAttempt(ctx context.Context) bool {
+	state, _ := ctx.Value(handlerStateKey{}).(*handlerState)
+	return state != nil && state.isInlineAttempt
+}
 
 // WithResponseScope returns a context for one call of a Bulk method, whose response is valid until scope is closed.
 // With a nil scope it is valid forever.
@@ -43,6 +59,8 @@ func getResponseScope(ctx context.Context, method *Method) *ResponseScope {
 // GetHandlerScope returns a scope that ends once the transport has encoded the response of the Bulk handler that has ctx.
 // It is nil if the transport has none.
 func GetHandlerScope(ctx context.Context) *blockbuffer.Scope {
-	scope, _ := ctx.Value(handlerScopeKey{}).(*blockbuffer.Scope)
-	return scope
+	if state, isSet := ctx.Value(handlerStateKey{}).(*handlerState); isSet {
+		return &state.scope
+	}
+	return nil
 }

@@ -16,6 +16,8 @@ type transfer struct {
 	errno syscall.Errno
 	// attempt is allocated once. It reports false to wait until the socket is readable.
 	attempt func(descriptor uintptr) bool
+	// prepareWait, if not nil, runs before a read waits.
+	prepareWait func(descriptor uintptr)
 }
 
 // newTransfer takes syscall.SYS_READ or syscall.SYS_WRITE.
@@ -26,9 +28,20 @@ func newTransfer(callNumber uintptr) *transfer {
 		// transfer itself (journal/cpu-per-byte.md). No call moves more than maxWriteSize bytes.
 		size, _, errno := syscall.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
 		t.size, t.errno = int(size), errno
-		return callNumber == syscall.SYS_WRITE || t.errno != syscall.EAGAIN
+		mustWait := callNumber == syscall.SYS_READ && t.errno == syscall.EAGAIN
+		if mustWait && t.prepareWait != nil {
+			t.prepareWait(descriptor)
+		}
+		return !mustWait
 	}
 	return t
+}
+
+// setLowWaterMark makes a TCP socket signal that it is readable only once it has byteCount bytes. A read still returns fewer.
+func setLowWaterMark(descriptor uintptr, byteCount int) syscall.Errno {
+	value := int32(byteCount)
+	_, _, errno := syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	return errno
 }
 
 // run transfers at most len(data) bytes through use, which is the Read or Write method of a syscall.RawConn.

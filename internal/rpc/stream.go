@@ -3,8 +3,10 @@ package rpc
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,6 +25,12 @@ const (
 
 	// stallTimeout closes a connection whose other end stops reading, or stops sending within a large frame.
 	stallTimeout = 30 * time.Second
+
+	// Within a large response a reader sleeps until the remainder has arrived, instead of waking for each packet. After
+	// maxBatchWait it takes what there is, so that a slow transfer still shows progress (journal/wake-ups.md).
+	maxBatchWait = 25 * time.Millisecond
+	// maxRecordSize is the wire size of a full TLS record. TLS may have buffered all but one byte of one.
+	maxRecordSize = progressUnitSize + 22
 )
 
 // socket lies below TLS. Once isBuffering is set, Write only collects ciphertext, so that many records leave in one
@@ -41,6 +49,13 @@ type socket struct {
 	isReadingAhead bool
 	input          *buffer
 	inputOffset    int
+	// stallDeadline is zero outside a large frame.
+	stallDeadline time.Time
+	// batchBytes is the plaintext for which the reader may wait before it wakes, or zero.
+	batchBytes int
+	// These are what the connection has been set to. A lowWaterMark of zero is the default.
+	lowWaterMark int
+	readDeadline time.Time
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -94,8 +109,35 @@ func (s *socket) Read(data []byte) (int, error) {
 
 func (s *socket) readFromConnection(data []byte) (int, error) {
 	size, err := s.reads.run(s.raw.Read, data)
+	for errors.Is(err, os.ErrDeadlineExceeded) && !s.readDeadline.Equal(s.stallDeadline) { // It was maxBatchWait.
+		s.batchBytes = 0
+		s.setReadDeadline(s.stallDeadline)
+		size, err = s.reads.run(s.raw.Read, data)
+	}
 	s.metrics.receivedBytes.Add(float64(size))
 	return size, err
+}
+
+// prepareWait tells the kernel how many bytes, and for how long, the reader waits.
+func (s *socket) prepareWait(descriptor uintptr) {
+	mark, deadline := min(s.batchBytes-maxRecordSize, chunkSize), time.Time{}
+	if mark < maxRecordSize {
+		mark, deadline = 0, s.stallDeadline
+	} else {
+		deadline = time.Now().Add(maxBatchWait)
+	}
+	if mark != s.lowWaterMark && setLowWaterMark(descriptor, max(mark, 1)) == 0 {
+		s.lowWaterMark = mark
+	}
+	s.setReadDeadline(deadline)
+}
+
+// setReadDeadline ignores the error of a closed connection, which the next read returns.
+func (s *socket) setReadDeadline(deadline time.Time) {
+	if !deadline.Equal(s.readDeadline) {
+		s.readDeadline = deadline
+		_ = s.SetReadDeadline(deadline)
+	}
 }
 
 // stream is an established connection, with or without TLS. One goroutine reads and one writes at a time.
@@ -104,6 +146,8 @@ type stream struct {
 	tls    *tls.Conn // nil on a Unix socket
 	reader io.Reader
 	header [FrameHeaderSize]byte
+	// batchesWakeUps is set if the stream receives responses. The sender of a request expects reports of its progress sooner.
+	batchesWakeUps bool
 
 	hasReceived atomic.Bool // set for every frame and progressUnitSize bytes read
 	// receiveTime is when hasReceived was last set, relative to processStartTime.
@@ -138,7 +182,7 @@ func openStream(connection net.Conn, wrap func(net.Conn) *tls.Conn, metrics *met
 	if err := exchangePrefaces(plaintext); err != nil {
 		return nil, err
 	}
-	s.socket.isBuffering = true
+	s.socket.isBuffering, s.socket.reads.prepareWait = true, s.socket.prepareWait
 	return s, connection.SetDeadline(time.Time{})
 }
 
@@ -153,33 +197,44 @@ func (s *stream) readHeader() (frameHeader, error) {
 // readPayload fills payload with the next size bytes, or discards them in constant memory if it is nil.
 // It calls reportProgress after each progressUnitSize bytes of a large payload.
 func (s *stream) readPayload(size int, payload []byte, reportProgress func()) error {
-	shouldKeep := payload != nil
-	readChunk := func(offset, length int) (err error) {
-		if shouldKeep {
-			_, err = io.ReadFull(s.reader, payload[offset:offset+length])
-		} else {
-			_, err = io.CopyN(io.Discard, s.reader, int64(length))
-		}
-		return err
-	}
 	if size <= largePayloadSize {
-		return readChunk(0, size)
+		return s.readPart(payload, 0, size, size)
 	}
-	s.socket.isReadingAhead = s.tls != nil && shouldKeep
+	socket := s.socket
+	socket.isReadingAhead = s.tls != nil && payload != nil
 	for offset := 0; offset < size; offset += progressUnitSize {
 		if offset%largePayloadSize == 0 {
-			if err := s.socket.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
-				return err
-			}
+			socket.stallDeadline = time.Now().Add(stallTimeout)
 		}
-		if err := readChunk(offset, min(progressUnitSize, size-offset)); err != nil {
+		if err := s.readPart(payload, offset, min(offset+progressUnitSize, size), size); err != nil {
 			return err
 		}
 		s.recordArrival()
 		reportProgress()
 	}
-	s.socket.isReadingAhead = false
-	return s.socket.SetReadDeadline(time.Time{})
+	socket.isReadingAhead, socket.stallDeadline, socket.batchBytes = false, time.Time{}, 0
+	socket.setReadDeadline(time.Time{})
+	return nil
+}
+
+// readPart reads from offset up to end of a payload of size bytes. The first part of a large one is read as it arrives, so
+// that the caller learns at once that its response has begun.
+func (s *stream) readPart(payload []byte, offset, end, size int) error {
+	if payload == nil {
+		s.socket.batchBytes = 0
+		_, err := io.CopyN(io.Discard, s.reader, int64(end-offset))
+		return err
+	}
+	for isBatched := s.batchesWakeUps && offset > 0; offset < end; {
+		if isBatched {
+			s.socket.batchBytes = size - offset
+		}
+		count, err := s.reader.Read(payload[offset:end])
+		if offset += count; err != nil && offset < end {
+			return err
+		}
+	}
+	return nil
 }
 
 // write sends plaintext. Unless mayBlock is set it stops when the socket's buffer is full, and returns a copy of the

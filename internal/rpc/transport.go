@@ -41,6 +41,10 @@ type Method struct {
 	// Inline runs the handler on the connection's reader, in arrival order. The handler must not block.
 	Inline bool
 
+	// TriesInline lets a transport first run the handler on the connection's reader, which saves a thread's wake-up. If
+	// IsInlineAttempt is true the handler must not block, and may return ErrWouldBlock, without effect, to be run again on a worker.
+	TriesInline bool
+
 	// AlwaysDials marks a method whose failure counts as evidence that a node is down. Other methods fail at once for a
 	// moment after a failed dial, although the node may have started since.
 	AlwaysDials bool

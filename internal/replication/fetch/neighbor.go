@@ -32,9 +32,7 @@ func (c *Client) requestFromNeighbor(ctx context.Context, source *peers.Peer, fe
 	if err != nil {
 		return nil
 	}
-	if response.SwarmMessage != nil {
-		_, _ = c.swarm.handleMessage(ctx, nil, response.SwarmMessage) // It may be lost.
-	}
+	c.swarm.postMessage(response.SwarmMessage)
 	for index, f := range fetches {
 		result := response.Results[index]
 		switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof).InBuffer(scope.GetBuffer()); {

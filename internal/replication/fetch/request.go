@@ -81,7 +81,7 @@ func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgef
 		c.Throttle.RecordReceived(result.GetEncodedSize())
 		result = c.putThroughFence(c.Cache.Put, f.Hash, result, token)
 	}
-	c.finishLoad(f.load, result, token, nil)
+	c.finishLoadInMode(f.load, result, token, nil, f.mode)
 }
 
 // putThroughFence returns the result of put, or else content, which the reader may then use but no cache may keep.

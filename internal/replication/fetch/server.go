@@ -40,7 +40,41 @@ func startServer(client *Client) *server {
 }
 
 func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+	if rpc.IsInlineAttempt(ctx) {
+		return s.answerFromMemory(message, rpc.GetHandlerScope(ctx))
+	}
 	return s.answerFetch(ctx, message, rpc.GetHandlerScope(ctx))
+}
+
+// answerFromMemory is answerFetch for a neighbor's request of whole blocks that are all in memory, as most are in a crowd.
+// Otherwise it returns rpc.ErrWouldBlock.
+func (s *server) answerFromMemory(message *replicationpb.FetchRequest, scope *blockbuffer.Scope) (*replicationpb.FetchResponse, error) {
+	if replicationpb.FetchMode(message.Mode) != replicationpb.ModeNeighbor || len(message.LeafSets) > 0 || message.IgnoresCache || s.Fence.HasReadBarrier() {
+		return nil, rpc.ErrWouldBlock
+	}
+	hashes, err := replicationpb.DecodeHashes(message.Hashes)
+	if err != nil {
+		return nil, err
+	}
+	response, size := &replicationpb.FetchResponse{PurgeToken: s.Fence.GetToken().Encode()}, 0
+	for _, hash := range hashes {
+		cached, isCached := s.Cache.GetFromMemory(hash, scope)
+		if !isCached || !cached.IsWhole() || size >= replicationpb.MaxBatchBytes {
+			return nil, rpc.ErrWouldBlock
+		}
+		response.Results, size = append(response.Results, &replicationpb.FetchResult{IsFound: true, Data: cached.Data}), size+len(cached.Data)
+	}
+	if !s.queue.limiter.AllowN(time.Now(), size) {
+		return nil, rpc.ErrWouldBlock
+	}
+	s.recordServedBytes(size)
+	response.SwarmMessage = s.client.swarm.exchangeMessages(s.Peers.DecodeOptionalPeer(message.Reader), message.SwarmMessage)
+	return response, nil
+}
+
+func (s *server) recordServedBytes(size int) {
+	s.Throttle.RecordForeground(size)
+	s.metrics.servedBytes.Add(float64(size))
 }
 
 // answerFetch returns a response that is valid for the duration of scope.
@@ -89,11 +123,10 @@ func (s *server) answerFetch(ctx context.Context, message *replicationpb.FetchRe
 		return nil, errkind.NewContextError(ctx, "wait for the serving rate limit")
 	}
 	if mode != replicationpb.ModeRepair && mode != replicationpb.ModeThrottledRepair {
-		s.Throttle.RecordForeground(size)
-		s.metrics.servedBytes.Add(float64(size))
+		s.recordServedBytes(size)
 	}
 	if mode == replicationpb.ModeNeighbor {
-		response.SwarmMessage = s.client.swarm.takeMessage(reader)
+		response.SwarmMessage = s.client.swarm.exchangeMessages(reader, nil)
 	}
 	return response, nil
 }

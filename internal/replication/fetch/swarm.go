@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
@@ -22,32 +21,29 @@ const (
 	batchInterval = time.Millisecond
 	// idleEventDelay is the longest wait of an event for which no program or neighbor waits. Each wake-up costs as much as a tile.
 	idleEventDelay = 20 * time.Millisecond
-	// maxQueuedMessageCount limits the messages of other peers that wait for the scheduler.
-	maxQueuedMessageCount = 256
 )
 
-// event changes the scheduler, on the goroutine of its swarmDriver.
+// event changes the scheduler, under swarmDriver.schedulerMu.
 type event func(now time.Duration)
 
-// swarmDriver gives a swarm.Scheduler its clock and its network. One goroutine owns the scheduler. It applies all queued
-// events, and then plans once.
+// swarmDriver gives a swarm.Scheduler its clock and its network. A goroutine with an urgent event applies it and all queued
+// ones, and then plans once. A hand-off to another goroutine would cost a thread's wake-up (journal/wake-ups.md).
 type swarmDriver struct {
 	client *Client
-	// schedulerMu is held by the goroutine while it uses scheduler. Others only try to lock it.
-	schedulerMu sync.Mutex
+
+	schedulerMu sync.Mutex // acquired before mu
 	scheduler   *swarm.Scheduler[*load]
+	spareEvents []event
 	// These are of the last plan.
 	planTime    time.Duration
 	awaitsOffer bool
 
-	crowdEndTime       atomic.Int64 // the last result of Scheduler.GetCrowdEndTime
-	queuedMessageCount atomic.Int32
-	signal             chan struct{}
+	crowdEndTime atomic.Int64 // the last result of Scheduler.GetCrowdEndTime
 
-	mu           sync.Mutex
-	events       []event
-	batchTimer   *time.Timer
-	batchEndTime time.Duration // the uptime at which batchTimer fires; zero if it is stopped
+	mu       sync.Mutex
+	events   []event
+	timer    *time.Timer
+	wakeTime time.Duration // the uptime at which timer fires, or swarm.Never
 	// predictionTime is the uptime of the last call of addPredictions.
 	predictionTime time.Duration
 }
@@ -55,78 +51,85 @@ type swarmDriver struct {
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 func startSwarmDriver(client *Client) *swarmDriver {
-	d := &swarmDriver{client: client, scheduler: swarm.NewScheduler[*load](newRandom()), signal: make(chan struct{}, 1), predictionTime: -batchInterval}
-	d.batchTimer = time.AfterFunc(swarm.Never, d.wakeLoop)
+	d := &swarmDriver{
+		client: client, scheduler: swarm.NewScheduler[*load](newRandom()), predictionTime: -batchInterval,
+		timer: time.NewTimer(swarm.Never), wakeTime: swarm.Never,
+	}
 	rpc.Handle(client.Transport, replicationpb.SwarmMethod, d.handleMessage)
-	go d.runLoop()
+	go d.runTimer()
 	return d
 }
 
-func (d *swarmDriver) wakeLoop() {
-	select {
-	case d.signal <- struct{}{}:
-	default:
-	}
-}
-
-// postEvent queues e for at most maxDelay, and never waits.
+// postEvent queues e for at most maxDelay, or until the next plan if that is swarm.Never. It never waits.
 func (d *swarmDriver) postEvent(maxDelay time.Duration, e event) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.events = append(d.events, e); maxDelay == 0 {
-		d.wakeLoop()
-	} else if endTime := d.client.Peers.GetUptime() + maxDelay; d.batchEndTime == 0 || endTime < d.batchEndTime {
-		d.batchEndTime = endTime
-		d.batchTimer.Reset(maxDelay)
+	if d.events = append(d.events, e); maxDelay != swarm.Never {
+		now := d.client.Peers.GetUptime()
+		d.wakeByLocked(now, now+maxDelay)
 	}
 }
 
-// takeEvents exchanges the queue for the empty list spare.
-func (d *swarmDriver) takeEvents(spare []event) (events []event) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.batchEndTime != 0 {
-		d.batchEndTime = 0
-		d.batchTimer.Stop()
+func (d *swarmDriver) wakeByLocked(now, wakeTime time.Duration) {
+	if wakeTime < d.wakeTime {
+		d.wakeTime = wakeTime
+		d.timer.Reset(wakeTime - now)
 	}
-	events, d.events = d.events, spare
-	return events
 }
 
-func (d *swarmDriver) runLoop() {
-	c := d.client
-	timer, wakeTime := time.NewTimer(swarm.Never), swarm.Never
-	defer timer.Stop()
-	var events []event
+func (d *swarmDriver) runTimer() {
+	defer d.timer.Stop()
 	for {
 		select {
-		case <-d.signal:
-		case <-timer.C:
-			wakeTime = swarm.Never
-		case <-c.Lifetime.Done():
+		case <-d.timer.C:
+		case <-d.client.Lifetime.Done():
 			return
 		}
-		events = d.takeEvents(events[:0])
-		d.schedulerMu.Lock()
-		now := c.Peers.GetUptime()
-		for _, apply := range events {
-			apply(now)
-		}
-		clear(events)
-		plan := d.scheduler.GetPlan(now)
-		d.recordPlan(now, plan)
-		d.schedulerMu.Unlock()
-		if plan.WakeTime < wakeTime {
-			wakeTime = plan.WakeTime
-			timer.Reset(wakeTime - now)
-		}
-		for _, transfer := range plan.Transfers {
-			go d.runTransfer(transfer)
-		}
-		for _, message := range plan.Messages {
-			_ = c.Transport.Send(message.Peer.Address, replicationpb.SwarmMethod, d.encodeMessage(message)) // A neighbor that offers nothing is replaced.
-		}
+		d.mu.Lock()
+		d.wakeTime = swarm.Never
+		d.mu.Unlock()
+		d.runEvent(func(time.Duration) {})
 	}
+}
+
+// runEvent applies e at once, and starts the transfers that are then due.
+func (d *swarmDriver) runEvent(e event) { d.startTransfers(d.applyAndPlan(e)) }
+
+func (d *swarmDriver) startTransfers(transfers []*swarm.Transfer[*load]) {
+	for _, transfer := range transfers {
+		go d.runTransfers(transfer)
+	}
+}
+
+// applyAndPlan applies the queued events and then e, and sends the messages that are due. The caller must run the transfers.
+func (d *swarmDriver) applyAndPlan(e event) []*swarm.Transfer[*load] {
+	c := d.client
+	if c.Lifetime.Err() != nil {
+		return nil
+	}
+	d.schedulerMu.Lock()
+	d.mu.Lock()
+	events := d.events
+	d.events = d.spareEvents
+	d.mu.Unlock()
+	now := c.Peers.GetUptime()
+	for _, apply := range events {
+		apply(now)
+	}
+	clear(events)
+	d.spareEvents = events[:0]
+	e(now)
+	plan := d.scheduler.GetPlan(now)
+	d.recordPlan(now, plan)
+	d.schedulerMu.Unlock()
+
+	d.mu.Lock()
+	d.wakeByLocked(now, plan.WakeTime)
+	d.mu.Unlock()
+	for _, message := range plan.Messages {
+		_ = c.Transport.Send(message.Peer.Address, replicationpb.SwarmMethod, d.encodeMessage(message)) // A neighbor that offers nothing is replaced.
+	}
+	return plan.Transfers
 }
 
 // recordPlan updates crowdEndTime and the metrics.
@@ -146,8 +149,16 @@ func (d *swarmDriver) isInCrowd() bool {
 	return int64(d.client.Peers.GetUptime()) < d.crowdEndTime.Load()
 }
 
-func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) {
+// runTransfers runs first, and then one of the transfers that become due at the end of each.
+func (d *swarmDriver) runTransfers(first *swarm.Transfer[*load]) {
 	goroutine.GrowStack()
+	for due := d.runTransfer(first); len(due) > 0; due = d.runTransfer(due[0]) {
+		d.startTransfers(due[1:])
+	}
+}
+
+// runTransfer returns the transfers that are due at its end.
+func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) []*swarm.Transfer[*load] {
 	c, hasFailed := d.client, false
 	mode := replicationpb.ModeSeed
 	switch {
@@ -163,7 +174,7 @@ func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) {
 	} else {
 		hasFailed = !c.fetchFromNeighbor(transfer.Source, fetches, d.encodeMessage(transfer.Message))
 	}
-	d.postEvent(0, func(now time.Duration) { d.scheduler.EndTransfer(now, transfer, hasFailed) })
+	return d.applyAndPlan(func(now time.Duration) { d.scheduler.EndTransfer(now, transfer, hasFailed) })
 }
 
 // addWant passes l to the scheduler, at need or at any earlier need of l.
@@ -180,7 +191,7 @@ func (d *swarmDriver) promoteWant(now time.Duration, l *load, need swarm.Need) {
 
 // addLoads takes over loads.
 func (d *swarmDriver) addLoads(loads []*load, need swarm.Need) {
-	d.postEvent(0, func(now time.Duration) {
+	d.runEvent(func(now time.Duration) {
 		for _, l := range loads {
 			d.addWant(now, l, need, false)
 		}
@@ -192,7 +203,7 @@ func (d *swarmDriver) promoteLoads(loads []*load, need swarm.Need) {
 	if len(loads) == 0 {
 		return
 	}
-	d.postEvent(0, func(now time.Duration) {
+	d.runEvent(func(now time.Duration) {
 		for _, l := range loads {
 			d.promoteWant(now, l, need)
 		}
@@ -224,9 +235,11 @@ func (d *swarmDriver) addPredictions(predictions []prediction) {
 }
 
 // recordResult ends the want of l, and offers its result to the neighbors. It precedes any other load of the same request.
-func (d *swarmDriver) recordResult(l *load) {
+func (d *swarmDriver) recordResult(l *load, mode replicationpb.FetchMode) {
 	delay := idleEventDelay
-	if d.isInCrowd() {
+	if mode == replicationpb.ModeNeighbor { // The end of its transfer follows.
+		delay = swarm.Never
+	} else if d.isInCrowd() {
 		delay = batchInterval
 	}
 	d.postEvent(delay, func(time.Duration) {
@@ -268,14 +281,12 @@ func (d *swarmDriver) recordTileLatency(latency time.Duration) {
 	d.postEvent(idleEventDelay, func(now time.Duration) { d.scheduler.RecordAwaitedSlice(now, latency) })
 }
 
-// takeMessage returns what is queued for reader, or nil. It never waits.
-func (d *swarmDriver) takeMessage(reader *peers.Peer) *replicationpb.SwarmMessage {
-	if reader == nil || !d.schedulerMu.TryLock() {
-		return nil
-	}
-	message := d.scheduler.TakeMessage(d.client.Peers.GetUptime(), reader)
-	d.schedulerMu.Unlock()
-	return d.encodeMessage(message)
+// exchangeMessages applies received, which may be nil. It returns what is queued for reader, or nil.
+func (d *swarmDriver) exchangeMessages(reader *peers.Peer, received *replicationpb.SwarmMessage) *replicationpb.SwarmMessage {
+	d.postMessage(received)
+	var reply swarm.Message
+	d.runEvent(func(now time.Duration) { reply = d.scheduler.TakeMessage(now, reader) })
+	return d.encodeMessage(reply)
 }
 
 // encodeMessage returns nil for a message without a peer.
@@ -290,6 +301,26 @@ func (d *swarmDriver) encodeMessage(message swarm.Message) *replicationpb.SwarmM
 }
 
 func (d *swarmDriver) handleMessage(_ context.Context, _ *rpc.Caller, encoded *replicationpb.SwarmMessage) (*replicationpb.Empty, error) {
+	e, err := d.decodeMessage(encoded)
+	if err != nil {
+		return nil, err
+	}
+	d.runEvent(e)
+	return &replicationpb.Empty{}, nil
+}
+
+// postMessage queues a message, which may be nil or malformed, for a plan that the caller will cause.
+func (d *swarmDriver) postMessage(encoded *replicationpb.SwarmMessage) {
+	if encoded == nil {
+		return
+	}
+	if e, err := d.decodeMessage(encoded); err == nil {
+		d.postEvent(swarm.Never, e)
+	}
+}
+
+// decodeMessage returns an event that shares no memory with encoded.
+func (d *swarmDriver) decodeMessage(encoded *replicationpb.SwarmMessage) (event, error) {
 	sender, err := d.client.Peers.DecodePeer(encoded.Wants.GetReader())
 	if err != nil {
 		return nil, err
@@ -299,13 +330,5 @@ func (d *swarmDriver) handleMessage(_ context.Context, _ *rpc.Caller, encoded *r
 	if message.Wants, err = encoded.Wants.DecodeRequests(); err != nil {
 		return nil, err
 	}
-	if count := d.queuedMessageCount.Add(1); count > maxQueuedMessageCount {
-		d.queuedMessageCount.Add(-1)
-		return nil, errkind.Overloaded.Errorf("%d swarm messages are queued, the limit is %d", count-1, maxQueuedMessageCount)
-	}
-	d.postEvent(0, func(now time.Duration) {
-		d.queuedMessageCount.Add(-1)
-		d.scheduler.HandleMessage(now, message, d.client.isLocal)
-	})
-	return &replicationpb.Empty{}, nil
+	return func(now time.Duration) { d.scheduler.HandleMessage(now, message, d.client.isLocal) }, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
@@ -29,7 +30,7 @@ type load struct {
 	// scopes are those of the readers, for whose duration result is valid. loadTable.mu guards them while it has the load.
 	scopes []*blockbuffer.Scope
 
-	need swarm.Need // owned by the swarmDriver's goroutine
+	need swarm.Need // guarded by swarmDriver.schedulerMu
 }
 
 func newLoad(request blockslice.Request, isScan bool) *load {
@@ -115,12 +116,17 @@ func (t *loadTable) removeLoad(l *load) {
 
 // finishLoad sets the result of l, unless it has one. The caller has a reference to the Buffer of result.
 func (c *Client) finishLoad(l *load, result blockslice.Slice, token purgefence.Token, err error) {
+	c.finishLoadInMode(l, result, token, err, replicationpb.ModeServe)
+}
+
+// finishLoadInMode is finishLoad for the result of a fetch in mode.
+func (c *Client) finishLoadInMode(l *load, result blockslice.Slice, token purgefence.Token, err error, mode replicationpb.FetchMode) {
 	if l.isFinished.Swap(true) {
 		return
 	}
 	l.result, l.token, l.err = result, token, err
 	if !l.isScan {
-		c.swarm.recordResult(l)
+		c.swarm.recordResult(l, mode)
 		c.loads.removeLoad(l)
 	}
 	for _, scope := range l.scopes {

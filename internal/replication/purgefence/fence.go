@@ -58,6 +58,9 @@ func (f *Fence) SetMarkPredicate(isMarked MarkPredicate) {
 // SetReadBarrier makes WaitUntilCurrent call wait.
 func (f *Fence) SetReadBarrier(wait func(context.Context)) { f.readBarrier.Store(&wait) }
 
+// HasReadBarrier reports whether WaitUntilCurrent can wait.
+func (f *Fence) HasReadBarrier() bool { return f.readBarrier.Load() != nil }
+
 // WaitUntilCurrent precedes a read of the cache. On a peer without storage it waits while that applies the purges that it
 // may have missed during a pause.
 func (f *Fence) WaitUntilCurrent(ctx context.Context) {

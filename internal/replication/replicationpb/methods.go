@@ -28,7 +28,7 @@ const (
 // The methods. ID 309 was used by an earlier release.
 var (
 	StoreMethod       = &rpc.Method{ID: 300, Name: "replication.Store", Callers: rpc.RolePeer, MaxRequestSize: 8 << 20, Bulk: true}
-	FetchMethod       = &rpc.Method{ID: 301, Name: "replication.Fetch", Callers: rpc.RolePeer, Bulk: true}
+	FetchMethod       = &rpc.Method{ID: 301, Name: "replication.Fetch", Callers: rpc.RolePeer, Bulk: true, TriesInline: true}
 	ConfirmMethod     = &rpc.Method{ID: 302, Name: "replication.Confirm", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
 	CreateMethod      = &rpc.Method{ID: 303, Name: "replication.Create", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
 	GetLoadMethod     = &rpc.Method{ID: 304, Name: "replication.GetLoad", Callers: rpc.RolePeer}
