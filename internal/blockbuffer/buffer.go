@@ -8,7 +8,6 @@ package blockbuffer
 import (
 	"math/bits"
 	"os"
-	"sync"
 	"sync/atomic"
 )
 
@@ -27,7 +26,7 @@ const (
 )
 
 var (
-	pools       [smallClassCount + maxPooledSize/blockClassSize]sync.Pool // of *[]byte
+	pools       [smallClassCount + maxPooledSize/blockClassSize]FreeList[[]byte]
 	isPoisoning atomic.Bool
 )
 
@@ -57,8 +56,8 @@ func Allocate(size int) ([]byte, *Buffer) {
 		return make([]byte, size), nil
 	}
 	poolIndex, classSize := getSizeClass(size)
-	memory, isPooled := pools[poolIndex].Get().(*[]byte)
-	if !isPooled {
+	memory := pools[poolIndex].Get()
+	if memory == nil {
 		memory = new(make([]byte, classSize))
 	}
 	b := &Buffer{memory: memory}

@@ -2,13 +2,14 @@ package blockcache
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 )
 
 const (
@@ -31,7 +32,7 @@ type directWriter struct {
 	resumeTime     atomic.Pointer[time.Time] // nil before the first pause
 }
 
-var directBuffers = sync.Pool{New: func() any { return new(directBuffer) }}
+var directBuffers blockbuffer.FreeList[directBuffer]
 
 // tryWrite writes blocks, which have size bytes, at offset. After false the caller must write all of them.
 func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, size int64, queuedBytes *atomic.Int64) bool {
@@ -39,7 +40,10 @@ func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, siz
 	if size < minDirectSize || size > maxDirectSize || resumeTime != nil && startTime.Before(*resumeTime) || file.Fd() == vfs.InvalidFd {
 		return false
 	}
-	buffer := directBuffers.Get().(*directBuffer)
+	buffer := directBuffers.Get()
+	if buffer == nil {
+		buffer = new(directBuffer)
+	}
 	defer directBuffers.Put(buffer)
 	err := writeDirect(file, buffer.joinBlocks(blocks, offset), offset)
 	if err != nil || queuedBytes.Load() > w.maxQueuedBytes {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -126,22 +127,39 @@ type buffer struct {
 	poolIndex int
 }
 
-var bufferPools [20 * 8]sync.Pool
+const sizeClassCount = 20 * 8
+
+// Buffers of more than largePayloadSize are in largeBuffers.
+var (
+	smallBuffers [sizeClassCount]sync.Pool
+	largeBuffers [sizeClassCount]blockbuffer.FreeList[buffer]
+)
 
 func acquireBuffer(size int) *buffer {
 	const minimumShift = 7
 	shift := max(bits.Len(uint(size-1))-3, minimumShift)
 	unitCount := (size-1)>>shift + 1
 	poolIndex := (shift-minimumShift)*8 + unitCount - 1
-	result, isPooled := bufferPools[poolIndex].Get().(*buffer)
-	if !isPooled {
+	var result *buffer
+	if size > largePayloadSize {
+		result = largeBuffers[poolIndex].Get()
+	} else {
+		result, _ = smallBuffers[poolIndex].Get().(*buffer)
+	}
+	if result == nil {
 		result = &buffer{data: make([]byte, unitCount<<shift), poolIndex: poolIndex}
 	}
 	result.data = result.data[:size]
 	return result
 }
 
-func (b *buffer) release() { bufferPools[b.poolIndex].Put(b) }
+func (b *buffer) release() {
+	if cap(b.data) > largePayloadSize {
+		largeBuffers[b.poolIndex].Put(b)
+	} else {
+		smallBuffers[b.poolIndex].Put(b)
+	}
+}
 
 // newFrame returns a frame whose payload is still to be filled in.
 func newFrame(header frameHeader) *buffer {

@@ -120,9 +120,9 @@ func (s *socket) readFromConnection(data []byte) (int, error) {
 
 // prepareWait tells the kernel how many bytes, and for how long, the reader waits.
 func (s *socket) prepareWait(descriptor uintptr) {
-	mark, deadline := min(s.batchBytes-maxRecordSize, chunkSize), time.Time{}
+	mark, deadline := min(s.batchBytes-maxRecordSize, chunkSize), s.stallDeadline
 	if mark < maxRecordSize {
-		mark, deadline = 0, s.stallDeadline
+		mark = 0
 	} else {
 		deadline = time.Now().Add(maxBatchWait)
 	}
