@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +20,8 @@ const (
 	// largeHeapHeadroom replaces the doubling of a heap that is mostly cached blocks, which cost nothing to scan.
 	largeHeapHeadroom = 192 << 20
 	minGCPercent      = 25
+	// peerHeapAllowance is by how much a peer's heap may exceed memory_cache before its headroom shrinks, down to minGCPercent.
+	peerHeapAllowance = 320 << 20
 	// minHeapSize is the smallest heap on which Go bases its target.
 	minHeapSize = 4 << 20
 
@@ -30,16 +34,22 @@ const (
 // about 5 MB, would collect after every 20 blocks, and a peer with a full cache would take twice the cache's size.
 // See journal/node-memory.md.
 type heapTuner struct {
+	// budgetBytes is the size that the heap should stay within.
+	budgetBytes    uint64
 	sampleTime     time.Time
 	allocatedBytes uint64
 	isBusy         bool
 	percent        int
 }
 
-// startHeapTuner does nothing if the environment sets GOGC.
-func startHeapTuner() {
+// startHeapTuner does nothing if the environment sets GOGC. peer is nil for a ring member, whose heap has no budget.
+func startHeapTuner(peer *PeerConfig) {
+	budgetBytes := uint64(math.MaxUint64)
+	if peer != nil {
+		budgetBytes = uint64(cmp.Or(peer.MemoryCache, DefaultMemoryCache)) + peerHeapAllowance
+	}
 	if os.Getenv("GOGC") == "" {
-		(&heapTuner{sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
+		(&heapTuner{budgetBytes: budgetBytes, sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
 		go releaseMemoryWhenIdle()
 	}
 }
@@ -68,16 +78,16 @@ func (t *heapTuner) adjustTarget() {
 	if elapsed, growth := time.Since(t.sampleTime), allocatedBytes-t.allocatedBytes; elapsed > 2*time.Second || growth > 2*busyAllocationRate {
 		t.sampleTime, t.allocatedBytes, t.isBusy = time.Now(), allocatedBytes, float64(growth) > busyAllocationRate*elapsed.Seconds()
 	}
-	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.isBusy); percent != t.percent {
+	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.budgetBytes, t.isBusy); percent != t.percent {
 		t.percent = percent
 		debug.SetGCPercent(percent) // stops the world briefly
 	}
 	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, t)
 }
 
-func computeGCPercent(liveBytes, scannedBytes uint64, isBusy bool) int {
+func computeGCPercent(liveBytes, scannedBytes, budgetBytes uint64, isBusy bool) int {
 	liveBytes = max(liveBytes, minHeapSize)
-	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes))
+	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes), budgetBytes-min(liveBytes, budgetBytes))
 	if isBusy {
 		headroom = max(headroom, busyHeapHeadroom)
 	}

@@ -97,7 +97,7 @@ func runProcess(ctx context.Context, config *Config, s *succession, logOutput io
 	defer p.abort(nil)
 
 	p.installFaultHook()
-	if startHeapTuner(); config.Peer != nil {
+	if startHeapTuner(config.Peer); config.Peer != nil {
 		addSpareProcessors()
 	}
 	p.setPhase("starting")
