@@ -43,7 +43,7 @@ type Channel struct {
 	mountingThreadID atomic.Uint32
 
 	readerMutex sync.Mutex // A new reader is added to both counts under it.
-	readerCount int
+	readerCount int        // with the handlers of offloaded requests
 	// directCalls has that of each running reader. readerMutex guards it.
 	directCalls map[*directCall]struct{}
 	// availableCount is the number of readers that are outside a handler.
@@ -54,6 +54,7 @@ type Channel struct {
 	isLargeReadBlocked atomic.Bool
 	follower           follower
 	waitPredictor      waitPredictor
+	offloaded          offloadedRequests
 	watchdog           watchdog
 	gate               gate
 

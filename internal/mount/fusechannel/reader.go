@@ -16,7 +16,7 @@ import (
 )
 
 // A reader is a goroutine that receives a request and runs its handler. Normally there is only one, because a second
-// that waited in the kernel would be woken by every request. Another starts when a handler is about to block or transfers
+// that waited in the kernel would be woken by every request. Another starts when a handler is about to block or reads
 // much, when requests queue up, or when the watchdog finds a handler that blocked without notice. A reader ends when it
 // finds the queue empty while another one is available.
 
@@ -26,8 +26,6 @@ const (
 	// maxInlineReadBytes is the largest READ that is not worth running beside the next request. It is the
 	// size of the kernel's readahead.
 	maxInlineReadBytes = 128 << 10
-	// minLargeWriteBytes is the smallest WRITE that is.
-	minLargeWriteBytes = 64 << 10
 	// backlogThreshold is how often the caller changes, without the queue being empty, before a reader is added.
 	backlogThreshold = 16
 	// deviceRetryInterval is the pause after an unexpected error from the device.
@@ -96,28 +94,38 @@ func (c *Channel) takeSlotLocked() (slot journal.Buffer) {
 // runReader begins with inherited, a request in slot that an earlier process has received, unless that is nil.
 func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 	goroutine.GrowStack()
-	r := idleReaders.Get().(*reader)
-	slot.Data = slot.Data[:smallMessageBytes]
-	r.Channel, r.slot, r.backlogCount, r.lastOpcode = c, slot, 0, opcodeNone
-	c.readerMutex.Lock()
-	c.directCalls[&r.directCall] = struct{}{}
-	c.readerMutex.Unlock()
+	r := c.newReader(slot)
 	if inherited != nil {
 		r.dispatchRequest(inherited)
 	}
 	for isServing := true; isServing; {
 		isServing = r.serveRequest()
 	}
-	r.pin.release()
-	r.Channel, r.slot = nil, journal.Buffer{}
-	defer idleReaders.Put(r)
+	r.end()
+}
 
+// newReader returns the state of a goroutine that counts in readerCount.
+func (c *Channel) newReader(slot journal.Buffer) *reader {
+	r := idleReaders.Get().(*reader)
+	r.Channel, r.slot, r.backlogCount, r.lastOpcode, r.lastThreadID = c, slot, 0, opcodeNone, c.follower.threadID.Load()
+	c.readerMutex.Lock()
+	defer c.readerMutex.Unlock()
+	c.directCalls[&r.directCall] = struct{}{}
+	return r
+}
+
+// end closes the device if r is its last user.
+func (r *reader) end() {
+	c := r.Channel
+	r.pin.release()
 	c.readerMutex.Lock()
 	delete(c.directCalls, &r.directCall)
 	c.readerCount--
-	c.freeSlots = append(c.freeSlots, slot)
+	c.freeSlots = append(c.freeSlots, r.slot)
 	isLast := c.readerCount == 0
 	c.readerMutex.Unlock()
+	r.Channel, r.slot = nil, journal.Buffer{}
+	idleReaders.Put(r)
 	if isLast {
 		c.closeDevice()
 	}
@@ -127,12 +135,17 @@ func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 func (r *reader) serveRequest() bool {
 	buffer := largeBuffers.Get().(*largeBuffer)
 	*r.slot.Counter = journal.RequestReceived
+	r.slot.Data = r.slot.Data[:smallMessageBytes] // An inherited one can be longer.
 	request := buffer[:r.receiveRequest(buffer[smallMessageBytes:])]
 	if len(request) <= smallMessageBytes {
 		request = r.slot.Data[:len(request)]
 		largeBuffers.Put(buffer)
 	} else {
 		copy(request, r.slot.Data)
+		if r.shouldOffload((*fuse.InHeader)(unsafe.Pointer(&request[0]))) {
+			r.offloadWrite(request, buffer)
+			return true
+		}
 		defer largeBuffers.Put(buffer)
 	}
 	if len(request) == 0 {
@@ -161,12 +174,8 @@ func (r *reader) dispatchRequest(request []byte) {
 		defer counter.Add(-1)
 	}
 	*r.slot.Counter = journal.RequestStarted
-	r.lastRequestTime, r.lastOpcode = time.Now(), header.Opcode
-	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
-		r.watchdog.postpone(r.lastRequestTime)
-	}
-
-	if r.isBacklogged(header.Pid) || r.delaysOtherCallers(header) {
+	r.recordRequest(header)
+	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && getTransferSize(header) > maxInlineReadBytes {
 		r.startReaderIfNone()
 	}
 	if header.Opcode == opcodeRead && getTransferSize(header) >= maxInlineReadBytes {
@@ -192,13 +201,11 @@ func (r *reader) dispatchRequest(request []byte) {
 	}
 }
 
-// delaysOtherCallers reports a request whose handler takes much longer than a lookup's. A lone writer delays nobody.
-func (r *reader) delaysOtherCallers(header *fuse.InHeader) bool {
-	size := getTransferSize(header)
-	if header.Opcode == opcodeWrite {
-		return size >= minLargeWriteBytes && header.Pid != r.follower.threadID.Load()
+func (r *reader) recordRequest(header *fuse.InHeader) {
+	r.lastRequestTime, r.lastOpcode = time.Now(), header.Opcode
+	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
+		r.watchdog.postpone(r.lastRequestTime)
 	}
-	return size > maxInlineReadBytes
 }
 
 // isBacklogged counts a request of a thread. A lone caller can also keep the queue full, if it shares our core.
