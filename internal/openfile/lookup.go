@@ -29,12 +29,14 @@ func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*F
 		outdated.catchUp(ctx, node)
 		file, _ = t.findFile(threadID, node, true)
 	}
-	state, _, err := file.getStateNear(ctx, node)
+	state, isOpen, err := file.getStateNear(ctx, node)
 	if err != nil {
 		file.Forget(1)
 		return nil, State{}, err
 	}
-	file.DropPadding(state.Size)
+	if isOpen {
+		file.DropPadding(state.Size)
+	}
 	return file, state, nil
 }
 

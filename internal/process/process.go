@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -197,11 +198,28 @@ func ListMappers(inodeNumber uint64) (processIDs []uint32) {
 	return processIDs
 }
 
-func getPath(id uint32, name string) string { return fmt.Sprintf("/proc/%d/%s", id, name) }
+func getPath(id uint32, name string) string {
+	return "/proc/" + strconv.FormatUint(uint64(id), 10) + "/" + name
+}
 
+// readFile takes four system calls, where os.ReadFile takes ten. Every save calls it.
 func readFile(id uint32, name string) (string, error) {
-	data, err := os.ReadFile(getPath(id, name))
-	return string(data), err
+	path := getPath(id, name)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(descriptor)
+	for data := make([]byte, 0, 2048); ; data = slices.Grow(data, 1) {
+		switch count, err := unix.Read(descriptor, data[len(data):cap(data)]); {
+		case err != nil:
+			return string(data), &os.PathError{Op: "read", Path: path, Err: err}
+		case count == 0:
+			return string(data), nil
+		default:
+			data = data[:len(data)+count]
+		}
+	}
 }
 
 // findField returns the value of the line "key: value", which must not be the first line.
