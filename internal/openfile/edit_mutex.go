@@ -52,7 +52,7 @@ func (m *editMutex) Unlock() {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.queue = append(m.queue[:0], m.queue[1:]...); len(m.queue) > 0 {
+	if m.queue = slices.Delete(m.queue, 0, 1); len(m.queue) > 0 {
 		close(m.queue[0])
 	}
 }
@@ -61,6 +61,10 @@ func (m *editMutex) Unlock() {
 func (m *editMutex) lockOrShare() (isExclusive bool, unlock func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if len(m.queue) == 0 {
+		m.queue = append(m.queue, nil)
+		return true, m.Unlock
+	}
 	granted := make(chan struct{})
 	for m.queue = append(m.queue, granted); m.queue[0] != granted; {
 		if m.isShared {
