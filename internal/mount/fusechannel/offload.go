@@ -16,11 +16,14 @@ import (
 // minOffloadedWriteBytes is the smallest WRITE that is worth a thread's wake-up.
 const minOffloadedWriteBytes = 64 << 10
 
-// offloadedRequests has the IDs of recent offloaded requests. An ID that is overwritten only starts a surplus reader.
-type offloadedRequests [251]atomic.Uint64
+type offloadedRequests struct {
+	runningCount atomic.Int32
+	// recentIDs is a hash table without chaining. An ID that is overwritten only starts a surplus reader.
+	recentIDs [251]atomic.Uint64
+}
 
 func (o *offloadedRequests) getElement(requestID uint64) *atomic.Uint64 {
-	return &o[requestID%uint64(len(o))]
+	return &o.recentIDs[requestID%uint64(len(o.recentIDs))]
 }
 
 // EnsureReaderFor is EnsureReader for the handler of the request with requestID, which may not occupy a reader.
@@ -28,6 +31,11 @@ func (c *Channel) EnsureReaderFor(requestID uint64) {
 	if requestID == 0 || c.offloaded.getElement(requestID).Load() != requestID {
 		c.EnsureReader()
 	}
+}
+
+// hasWritersOnBusyCores reports that the peer's own uploads would starve a reader in SCHED_IDLE.
+func (c *Channel) hasWritersOnBusyCores() bool {
+	return c.offloaded.runningCount.Load() > 0 && !hasIdleCore()
 }
 
 // shouldOffload is false for a lone writer, which delays nobody.
@@ -40,6 +48,7 @@ func (r *reader) offloadWrite(request []byte, buffer *largeBuffer) {
 	c, slot, header := r.Channel, r.slot, (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	*slot.Counter = journal.RequestStarted
 	c.offloaded.getElement(header.Unique).Store(header.Unique)
+	c.offloaded.runningCount.Add(1)
 	c.readerMutex.Lock()
 	c.readerCount++
 	r.slot = c.takeSlotLocked()
@@ -51,6 +60,7 @@ func (r *reader) offloadWrite(request []byte, buffer *largeBuffer) {
 		worker := c.newReader(slot)
 		worker.runHandler(header, request, worker.reply[:])
 		c.gate.activeCount.Add(-1)
+		c.offloaded.runningCount.Add(-1)
 		largeBuffers.Put(buffer)
 		worker.end()
 	}()
