@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
+	_ "github.com/pumalo/pumalo/internal/startup" // shortens every command
 )
 
 // The sections of the command list in the help text.
