@@ -21,7 +21,9 @@ const (
 	// packBytes is the size at which a pack ends. An interrupted backup loses only the packs that it has not stored.
 	packBytes          = 16 << 20
 	maxConcurrentPacks = 6
-	indexObjectBytes   = 2 << 20
+	// maxPackBlocks and indexObjectBytes bound the memory of each concurrent read of a trailer or an index object.
+	maxPackBlocks    = 1 << 15
+	indexObjectBytes = 512 << 10
 )
 
 // Block is the bytes of a block with their hash.
@@ -34,6 +36,7 @@ type Block struct {
 type packBuilder struct {
 	description *backuppb.Pack
 	data        []byte
+	blockCount  int
 }
 
 // Writer adds packs. Claim and PutBlocks are safe for concurrent use.
@@ -120,12 +123,12 @@ func (w *Writer) appendSegment(ciphertext, keys []byte, isMetadata bool) *packBu
 		if builder, _ = w.buffers.Get().(*packBuilder); builder == nil {
 			builder = &packBuilder{data: make([]byte, 0, packBytes+2*SegmentBytes)}
 		}
-		builder.description, builder.data = &backuppb.Pack{Id: rand.Text(), PurgeUnixNano: w.purgeTime, IsMetadata: isMetadata}, builder.data[:0]
+		*builder = packBuilder{description: &backuppb.Pack{Id: rand.Text(), PurgeUnixNano: w.purgeTime, IsMetadata: isMetadata}, data: builder.data[:0]}
 		w.builders[isMetadata] = builder
 	}
 	builder.data = append(builder.data, ciphertext...)
 	builder.description.Segments = append(builder.description.Segments, &backuppb.SegmentKeys{Length: uint32(len(ciphertext)), Keys: keys})
-	if len(builder.data) < packBytes {
+	if builder.blockCount += len(keys) / keySize; len(builder.data) < packBytes && builder.blockCount < maxPackBlocks {
 		return nil
 	}
 	delete(w.builders, isMetadata)
