@@ -109,7 +109,8 @@ func (r *restorer) restoreLocked(ctx context.Context, store *repository.Reposito
 	if err != nil {
 		return err
 	}
-	request, opened := &backuppb.OpenRestoreRequest{Path: []byte(treePath), Source: source}, &backuppb.OpenRestoreResponse{}
+	request := &backuppb.OpenRestoreRequest{Path: []byte(treePath), Source: source, RequiresAcls: r.manifest.UsesAcls && r.isWholeTree()}
+	opened := &backuppb.OpenRestoreResponse{}
 	for _, parent := range slices.Backward(r.manifest.Tree.Chain[min(1, r.depth):r.depth]) {
 		request.Parents = append(request.Parents, parent.Attributes)
 	}
@@ -128,6 +129,8 @@ func (r *restorer) restoreLocked(ctx context.Context, store *repository.Reposito
 	}
 	return r.damage.newError(r.index.ListDamage(), "everything was restored except %d files or directories")
 }
+
+func (r *restorer) isWholeTree() bool { return r.depth == 0 && len(r.Include) == 0 }
 
 func (r *restorer) selectBackup(store *repository.Repository, manifests []*backuppb.Manifest, damage []error) (*backuppb.Manifest, error) {
 	switch {
@@ -231,7 +234,7 @@ func (r *restorer) restoreSnapshot(ctx context.Context, snapshot *backuppb.Snaps
 func (r *restorer) finishRestore(ctx context.Context) error {
 	top := getTop(r.manifest.Tree)
 	request := &backuppb.FinishTreeRequest{Session: r.session, Attributes: top.Attributes}
-	if r.depth == 0 && r.result.Path == "/" && len(r.Include) == 0 {
+	if r.isWholeTree() && r.result.Path == "/" {
 		request.SaveRules = r.manifest.SaveRules
 	}
 	for _, quota := range r.manifest.Quotas {

@@ -98,7 +98,7 @@ func TestInterruptedRestoreStaysClosedAndResumes(t *testing.T) {
 	sh.MustRun(buildShow + `; pumalo snapshot create first; pumalo backup create $D; mv cache ../b; head -c 1M /dev/urandom >new; pumalo backup create $D`)
 	expected, expectedSnapshot := describe(sh, `$A`), describe(sh, `$A/.pumalo/at/first`)
 	backups := testshell.DecodeOutput[[]backupResult](sh, `pumalo backup list $D --json`)
-	sh = replaceCluster(t, cluster, sh)
+	_, sh = replaceCluster(t, cluster, sh)
 	// The quota stops the restore at the last file, after the snapshot.
 	sh.MustRun(`pumalo quota set / 3700KiB`)
 	sh.AssertFailure(`pumalo backup restore $D /`, 1, "is unfinished, and the same command resumes it")

@@ -26,12 +26,12 @@ func startCluster(t *testing.T, options testcluster.Options) (*testcluster.Clust
 		WithVariable("D", fmt.Sprintf("%[1]s/destination --key-file %[1]s/key", sh.Directory))
 }
 
-// replaceCluster destroys cluster, and returns sh for a new one.
-func replaceCluster(t *testing.T, cluster *testcluster.Cluster, sh testshell.Shell) testshell.Shell {
+// replaceCluster destroys cluster, and returns a new one with sh for it.
+func replaceCluster(t *testing.T, cluster *testcluster.Cluster, sh testshell.Shell) (*testcluster.Cluster, testshell.Shell) {
 	cluster.Wipe("ring1", "peer1", "peer2", "peer3")
 	replacement := testcluster.Start(t, smallCluster)
 	replacement.WaitForFormatLevel()
-	return sh.WithSocket(replacement.GetNode("peer1").Socket).WithVariable("A", replacement.Mounts[0])
+	return replacement, sh.WithSocket(replacement.GetNode("peer1").Socket).WithVariable("A", replacement.Mounts[0])
 }
 
 // describe returns one line for each entry at or below directory, which is a shell word and may be followed by options.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -21,7 +23,7 @@ func TestLostClusterIsRestoredFromTheDestinationAndKeyAlone(t *testing.T) {
 	sh.MustRun(buildShow + `; pumalo quota set /shows/a 10G; pumalo save-rules add '*.hip' >/dev/null
 		chown 61001 $A/shows/b; pumalo snapshot create first --expires 30d; echo edited >small; mv cache ../b/; rm fifo`)
 	sh.WithUser(testshell.OrdinaryUID).MustRun(`pumalo snapshot create second --path /shows/b`)
-	load := sh.NewCommand(`mkdir $A/busy; cd $A/busy; for ((seed = 0; ; seed++)); do python3 $T/mutate.py $seed 50; test ! -e $W/stop || exit 0; done`)
+	load := sh.NewCommand(`for ((round = 0; ; round++)); do mkdir -p $A/busy/$round; cd $A/busy/$round; python3 $T/mutate.py 1 50; test ! -e $W/stop || exit 0; done`)
 	require.NoError(t, load.Start())
 	sh.MustRun(`until test -n "$(ls $A/busy)"; do sleep 0.05; done`)
 	createBackup(sh, "")
@@ -34,7 +36,7 @@ func TestLostClusterIsRestoredFromTheDestinationAndKeyAlone(t *testing.T) {
 	}
 	expected := describeAll(sh, fmt.Sprintf(`$A/.pumalo/at/@%d`, created.CommitIndex))
 
-	sh = replaceCluster(t, cluster, sh)
+	_, sh = replaceCluster(t, cluster, sh)
 	require.Contains(t, sh.MustRun(`pumalo backup restore $D /`), "2 snapshots and 1 quotas")
 	require.Equal(t, expected, describeAll(sh, `$A`))
 	sh.MustRun(`pumalo fsck; pumalo snapshot list --json | grep -q expiry_time; pumalo backup verify $D`)
@@ -103,9 +105,43 @@ func TestOrdinaryUsersGainNoAccess(t *testing.T) {
 	sh.MustRun(fmt.Sprintf(`cp -r destination key %[1]s; chown -R %[2]d %[1]s`, user.Directory, testshell.OrdinaryUID))
 	user.AssertFailure(`pumalo backup restore destination /public/forged --key-file key`, 1, "may not administer")
 
-	sh = replaceCluster(t, cluster, sh)
+	_, sh = replaceCluster(t, cluster, sh)
 	sh.MustRun(`pumalo backup restore $D /`)
 	user = sh.WithUser(testshell.OrdinaryUID)
 	user.AssertOutput(`cat $A/.pumalo/at/old/public/open`, "open")
 	user.AssertFailure(`cat $A/.pumalo/at/old/public/moved`, 1, "Permission denied")
+}
+
+func TestACLsAreRestoredOnlyWhereTheyAreEnforced(t *testing.T) {
+	testenv.RequirePrograms(t, "setfacl")
+	cluster, sh := startCluster(t, smallCluster)
+	enableACLs := func(cluster *testcluster.Cluster) {
+		cluster.Program.MustRun(t, "ring", "acl", "enable", "--config", cluster.GetNode("ring1").ConfigPath)
+		cluster.Restart("peer1")
+	}
+	enableACLs(cluster)
+	sh.MustRun(`cd $A; mkdir show; echo plain >show/plain; setfacl -d -m u:61001:rwx show; mkdir show/inheriting; echo secret >show/denied
+		setfacl -m u:61001:-,g:77:rw show/denied; pumalo snapshot create first; setfacl -m g:78:rx . show; pumalo backup create $D`)
+	expected := []string{describe(sh, `$A`), describe(sh, `$A/.pumalo/at/first`)}
+	require.Contains(t, expected[0], "system.posix_acl_default")
+
+	replacement, sh := replaceCluster(t, cluster, sh)
+	sh.AssertFailure(`pumalo backup restore $D /`, 1, "the backup is of a cluster with ACLs")
+	sh.AssertFailure(`pumalo backup restore $D /part --include /show/denied`, 1, "`pumalo ring acl enable`")
+	enableACLs(replacement)
+	sh.MustRun(`rm -r $A/part; pumalo backup restore $D /`)
+	require.Equal(t, expected, []string{describe(sh, `$A`), describe(sh, `$A/.pumalo/at/first`)})
+	sh.WithUser(testshell.OrdinaryUID).AssertFailure(`cat $A/show/denied`, 1, "Permission denied")
+}
+
+func TestLargeDirectoryIsStoredInPagesThatLaterBackupsShare(t *testing.T) {
+	_, sh := startCluster(t, smallCluster)
+	sh.MustRun(`mkdir local; cd local; seq 12000 | split -l 1 -a 4; mkdir xafaa.d; ln xaaaa zlink; pumalo import . /flat; pumalo snapshot create before --path /flat`)
+	first := createBackup(sh, "--path /flat")
+	sh.MustRun(`cd $A/flat; echo edited >xaaab; mv xaaac xaaac.moved; rm xaaad`)
+	second := createBackup(sh, "--path /flat")
+	require.Equal(t, []int{12001, 12000}, []int{first.FileCount, second.FileCount})
+	require.Less(t, second.AddedBytes, first.AddedBytes/2)
+	sh.MustRun(`pumalo snapshot delete before; pumalo backup restore $D /copy; pumalo export /copy old --at before; diff -r local old
+		pumalo export /flat expected; pumalo export /copy actual; diff -r expected actual; test actual/zlink -ef actual/xaaaa`)
 }

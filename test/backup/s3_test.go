@@ -61,7 +61,7 @@ func TestS3(t *testing.T) {
 	sh.AssertFailure(`AWS_SECRET_ACCESS_KEY=wrong pumalo backup list $D`, 1, "403")
 	sh.MustRun(`pumalo backup list s3://` + bucketName + `/studio/nightly --key-file key; pumalo backup prune $D --keep-last 1; pumalo backup verify $D`)
 	expected := describe(sh, `$A`)
-	sh = replaceCluster(t, cluster, sh)
+	_, sh = replaceCluster(t, cluster, sh)
 	sh.MustRun(`pumalo backup restore $D /`)
 	require.Equal(t, expected, describe(sh, `$A`))
 

@@ -726,6 +726,7 @@ type Manifest struct {
 	AddedBytes    int64                  `protobuf:"varint,11,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`            // what this run has written to the destination
 	LostFileCount int64                  `protobuf:"varint,12,opt,name=lost_file_count,json=lostFileCount,proto3" json:"lost_file_count,omitempty"` // files that the cluster could not provide
 	MissingPacks  []string               `protobuf:"bytes,13,rep,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`       // known to be missing at the start, so this backup needs none of them
+	UsesAcls      bool                   `protobuf:"varint,14,opt,name=uses_acls,json=usesAcls,proto3" json:"uses_acls,omitempty"`                  // the cluster has enabled them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +852,13 @@ func (x *Manifest) GetMissingPacks() []string {
 	return nil
 }
 
+func (x *Manifest) GetUsesAcls() bool {
+	if x != nil {
+		return x.UsesAcls
+	}
+	return false
+}
+
 var File_internal_backup_backuppb_format_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_format_proto_rawDesc = "" +
@@ -908,7 +916,7 @@ const file_internal_backup_backuppb_format_proto_rawDesc = "" +
 	"\x05Quota\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x1f\n" +
 	"\vlimit_bytes\x18\x02 \x01(\x03R\n" +
-	"limitBytes\"\xc6\x03\n" +
+	"limitBytes\"\xe3\x03\n" +
 	"\bManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\tunix_nano\x18\x02 \x01(\x03R\bunixNano\x12\x12\n" +
@@ -926,7 +934,8 @@ const file_internal_backup_backuppb_format_proto_rawDesc = "" +
 	"\vadded_bytes\x18\v \x01(\x03R\n" +
 	"addedBytes\x12&\n" +
 	"\x0flost_file_count\x18\f \x01(\x03R\rlostFileCount\x12#\n" +
-	"\rmissing_packs\x18\r \x03(\tR\fmissingPacksB3Z1github.com/pumalo/pumalo/internal/backup/backuppbb\x06proto3"
+	"\rmissing_packs\x18\r \x03(\tR\fmissingPacks\x12\x1b\n" +
+	"\tuses_acls\x18\x0e \x01(\bR\busesAclsB3Z1github.com/pumalo/pumalo/internal/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_backup_backuppb_format_proto_rawDescOnce sync.Once

@@ -471,6 +471,7 @@ type OpenRestoreRequest struct {
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`   // identifies the backup and the selected paths
 	Parents       [][]byte               `protobuf:"bytes,3,rep,name=parents,proto3" json:"parents,omitempty"` // the attributes of missing parents, innermost first
+	RequiresAcls  bool                   `protobuf:"varint,4,opt,name=requires_acls,json=requiresAcls,proto3" json:"requires_acls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +525,13 @@ func (x *OpenRestoreRequest) GetParents() [][]byte {
 		return x.Parents
 	}
 	return nil
+}
+
+func (x *OpenRestoreRequest) GetRequiresAcls() bool {
+	if x != nil {
+		return x.RequiresAcls
+	}
+	return false
 }
 
 // RestoreSession identifies one run of a restore.
@@ -1187,11 +1195,12 @@ const file_internal_backup_backuppb_peer_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\fR\x06values\"=\n" +
 	"\vBlockUpload\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"Z\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\x7f\n" +
 	"\x12OpenRestoreRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
-	"\aparents\x18\x03 \x03(\fR\aparents\"X\n" +
+	"\aparents\x18\x03 \x03(\fR\aparents\x12#\n" +
+	"\rrequires_acls\x18\x04 \x01(\bR\frequiresAcls\"X\n" +
 	"\x0eRestoreSession\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x14\n" +

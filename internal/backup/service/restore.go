@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/backup/backuppb"
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -64,9 +65,12 @@ func newRestoreCredentials() *namespace.Credentials {
 	return &namespace.Credentials{User: restoreAuthor}
 }
 
-// decodeTemplate drops the attributes that describe the former cluster.
-func decodeTemplate(block []byte) (*version.Root, error) {
+// decodeTemplate drops the attributes that describe the former cluster. It refuses an ACL that this one would not enforce.
+func (s *Service) decodeTemplate(ctx context.Context, block []byte) (*version.Root, error) {
 	template, err := version.DecodeRoot(block)
+	if err == nil && acl.HasAny(template) {
+		err = s.Namespace.ACLs.RequireEnabled(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +92,11 @@ func (s *Service) OpenRestore(ctx context.Context, caller *namespace.Credentials
 	if !s.tree.Ring.HasFeed() { // That starts at the same format level, and proves that every member has reached it.
 		return nil, errkind.Unsupported.Errorf("a restore needs format level 4; `pumalo ring nodes` shows the nodes to upgrade or revoke, after which the level rises by itself")
 	}
+	if request.RequiresAcls {
+		if err := s.Namespace.ACLs.RequireEnabled(ctx); err != nil {
+			return nil, fmt.Errorf("the backup is of a cluster with ACLs: %w", err)
+		}
+	}
 	current, err := s.tree.Pin(ctx)
 	if err != nil {
 		return nil, err
@@ -105,7 +114,7 @@ func (s *Service) OpenRestore(ctx context.Context, caller *namespace.Credentials
 		response.SnapshotNames = append(response.SnapshotNames, snapshot.Name)
 	}
 	_, _, err = s.Namespace.Update(ctx, newRestoreCredentials(), func(change *namespace.Change) error {
-		top, err := createDirectories(ctx, change, treePath, request.Parents)
+		top, err := s.createDirectories(ctx, change, treePath, request.Parents)
 		if err != nil {
 			return err
 		}
@@ -130,7 +139,7 @@ func (s *Service) OpenRestore(ctx context.Context, caller *namespace.Credentials
 }
 
 // createDirectories returns the directory at treePath. A missing parent gets its attributes from parents, which starts with the innermost.
-func createDirectories(ctx context.Context, change *namespace.Change, treePath string, parents [][]byte) (tree.Node, error) {
+func (s *Service) createDirectories(ctx context.Context, change *namespace.Change, treePath string, parents [][]byte) (tree.Node, error) {
 	directory, err := change.Load(ctx, id.RootIdentity)
 	names := strings.FieldsFunc(treePath, func(character rune) bool { return character == '/' })
 	for ; err == nil && len(names) > 0; names = names[1:] {
@@ -141,7 +150,7 @@ func createDirectories(ctx context.Context, change *namespace.Change, treePath s
 		}
 		template := &version.Root{Mode: parentMode, AccessTime: change.GetTime(), ModifyTime: change.GetTime()}
 		if distance := len(names) - 2; distance >= 0 && distance < len(parents) {
-			if template, err = decodeTemplate(parents[distance]); err != nil {
+			if template, err = s.decodeTemplate(ctx, parents[distance]); err != nil {
 				break
 			}
 		}
@@ -203,12 +212,12 @@ func (s *Service) editTop(ctx context.Context, opened session, edit namespace.At
 // FinishTree creates the request's snapshot, or else sets the quotas and save rules and opens the directory for good.
 // It limits each of its steps itself.
 func (s *Service) FinishTree(ctx context.Context, caller *namespace.Credentials, request *backuppb.FinishTreeRequest) (*backuppb.FinishTreeResponse, error) {
-	template, err := decodeTemplate(request.Attributes)
+	stepContext, cancel := context.WithTimeout(ctx, namespace.DefaultTimeout)
+	defer cancel()
+	template, err := s.decodeTemplate(stepContext, request.Attributes)
 	if err != nil {
 		return nil, err
 	}
-	stepContext, cancel := context.WithTimeout(ctx, namespace.DefaultTimeout)
-	defer cancel()
 	opened, err := s.checkSession(stepContext, request.Session)
 	if err == nil && !request.IsPartial {
 		err = s.removeDisplaced(ctx, opened)

@@ -51,7 +51,7 @@ type restoredEntry struct {
 	mayExist bool
 }
 
-func decodeRestoredEntry(message *backuppb.RestoredEntry, isFirstTree bool) (entry restoredEntry, err error) {
+func (s *Service) decodeRestoredEntry(ctx context.Context, message *backuppb.RestoredEntry, isFirstTree bool) (entry restoredEntry, err error) {
 	identities, err := decodeAll([][]byte{message.Directory, message.Identity}, id.IdentityFromBytes)
 	if err != nil {
 		return entry, err
@@ -61,7 +61,7 @@ func decodeRestoredEntry(message *backuppb.RestoredEntry, isFirstTree bool) (ent
 		entry.base = namespace.Base{Identity: entry.identity, ContentSequence: message.BaseContentSequence}
 	}
 	if len(message.Root) > 0 {
-		entry.template, err = decodeTemplate(message.Root)
+		entry.template, err = s.decodeTemplate(ctx, message.Root)
 		entry.mayExist = !isFirstTree || err == nil && entry.template.LinkCount > 1
 	}
 	return entry, err
@@ -77,7 +77,7 @@ func (s *Service) CommitBatch(ctx context.Context, batch *backuppb.RestoreBatch,
 	entries := make([]restoredEntry, len(batch.Entries))
 	var loaded []id.Identity
 	for index, message := range batch.Entries {
-		if entries[index], err = decodeRestoredEntry(message, batch.IsFirstTree); err != nil {
+		if entries[index], err = s.decodeRestoredEntry(ctx, message, batch.IsFirstTree); err != nil {
 			return fmt.Errorf("%q: %w", message.Name, err)
 		}
 		if index == 0 || entries[index].directory != entries[index-1].directory {

@@ -71,6 +71,9 @@ func (s *Service) DescribeCluster(ctx context.Context, credentials *namespace.Cr
 	if manifest.SaveRules, err = s.Namespace.ReadSaveRulesRecord(ctx); err != nil {
 		return nil, err
 	}
+	if manifest.UsesAcls, err = s.Namespace.ACLs.ReadEnabled(ctx); err != nil {
+		return nil, err
+	}
 	table, err := s.Namespace.Policy.Refresh(ctx)
 	if err != nil {
 		return nil, err
