@@ -114,7 +114,7 @@ func (c *Cache) get(request blockslice.Request, scope *blockbuffer.Scope, origin
 	if isInMemory && content.Answers(request) {
 		return content, true
 	}
-	data, buffer, isOnDisk := c.disk.get(hash, scope, func(data []byte) bool { return id.HashBlock(data) == hash })
+	data, buffer, isOnDisk := c.disk.get(hash, scope, origin, func(data []byte) bool { return id.HashBlock(data) == hash })
 	if isOnDisk {
 		content = blockslice.NewWhole(data).InBuffer(buffer)
 	} else if !isInMemory && request.IsSliceable() {

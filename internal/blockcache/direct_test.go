@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/testenv"
 )
@@ -85,4 +87,26 @@ func TestDirectWritesPauseWhenTheQueueGrows(t *testing.T) {
 	assert.NotZero(t, writer.resumeTime.Load())
 	writer.resumeTime.Store(new(time.Now().Add(time.Hour)))
 	assert.False(t, tryWrite())
+}
+
+func TestLargeBlocksForPeersBypassThePageCache(t *testing.T) {
+	const blockSize = 200_004 // Few blocks start or end at a page boundary.
+	cache, err := Open(Config{Directory: getDirectDirectory(t), MemoryBytes: 1})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cache.Close()) }()
+	hashes := putBlocks(cache, 0, 16, blockSize)
+	require.NoError(t, cache.Flush(t.Context()))
+	file, err := os.Open(cache.disk.getPath(1, dataSuffix))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Sync())
+	require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+
+	var scope blockbuffer.Scope
+	defer scope.Close()
+	getForPeer := func(hash id.Hash) (blockslice.Slice, bool) {
+		return cache.GetForPeer(blockslice.NewWholeRequest(hash), &scope)
+	}
+	assert.Equal(t, len(hashes), countHits(getForPeer, hashes))
+	assert.Less(t, getResidentFraction(t, file.Name()), 0.5)
 }

@@ -185,7 +185,7 @@ func (d *diskTier) contains(hash id.Hash) bool {
 }
 
 // get returns the data that is stored under hash, if verify accepts it. It is valid for the duration of scope.
-func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, verify func(data []byte) bool) ([]byte, *blockbuffer.Buffer, bool) {
+func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, origin entryOrigin, verify func(data []byte) bool) ([]byte, *blockbuffer.Buffer, bool) {
 	d.mu.RLock()
 	data, isQueued := d.mu.queuedData[getKey(hash)]
 	data = bytes.Clone(data) // The writer may release it.
@@ -195,7 +195,7 @@ func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, verify func(data 
 	if isQueued || !isOnDisk {
 		return data, nil, isQueued && verify(data)
 	}
-	data, buffer, err := d.readBlock(location, scope)
+	data, buffer, err := d.readBlock(location, scope, origin)
 	isIntact := err == nil && verify(data)
 	if isIntact && !countsHit {
 		return data, buffer, true
@@ -216,12 +216,17 @@ func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, verify func(data 
 }
 
 // readBlock opens the data file for each read, so eviction needs no coordination with readers.
-func (d *diskTier) readBlock(location location, scope *blockbuffer.Scope) ([]byte, *blockbuffer.Buffer, error) {
+func (d *diskTier) readBlock(location location, scope *blockbuffer.Scope, origin entryOrigin) ([]byte, *blockbuffer.Buffer, error) {
 	file, err := d.config.FS.Open(d.getPath(location.segment, dataSuffix))
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
+	if origin == originServing && location.size > smallBlockLimit {
+		if data, buffer, isRead := readDirect(file, location, scope); isRead {
+			return data, buffer, nil
+		}
+	}
 	data, buffer := scope.Allocate(int(location.size))
 	if length, err := file.ReadAt(data, int64(location.offset)); length < len(data) {
 		return nil, nil, err

@@ -36,7 +36,7 @@ func (d *diskTier) putSlice(hash id.Hash, encoded []byte) {
 func (d *diskTier) getSlices(hash id.Hash) (merged blockslice.Slice, isFound bool) {
 	for index := range maxSlicesPerBlock {
 		var part blockslice.Slice
-		_, _, isStored := d.get(getSliceName(hash, index), nil, func(encoded []byte) (isValid bool) {
+		_, _, isStored := d.get(getSliceName(hash, index), nil, originReread, func(encoded []byte) (isValid bool) {
 			part, isValid = blockslice.Decode(hash, encoded)
 			return isValid
 		})
