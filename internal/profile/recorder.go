@@ -21,8 +21,6 @@ const (
 	minActiveNameCount = 8
 	sweepInterval      = 250 * time.Millisecond
 	maxTraceCount      = 256
-	// A burst of accesses ends after burstGap without a new name or a read. If a later one starts a session, it is another load.
-	burstGap = 250 * time.Millisecond
 
 	// A directory is chosen once it has three quarters of the last anchorWindow files, and half of those were not predicted.
 	anchorWindow   = 48
@@ -104,9 +102,9 @@ func (t *trace) isOutput(access *tracedAccess) bool {
 	return t.writtenDirectories[directory] && access.readBytes == 0
 }
 
-// extendBurst records a new name or a read.
+// extendBurst records a new name or a read. A burst that follows a gap and starts a session is another load.
 func (t *trace) extendBurst(now time.Time) {
-	if now.Sub(t.burstTime) >= burstGap {
+	if now.Sub(t.burstTime) >= readahead.LoadGap {
 		t.burstIndex, t.burstFileIndex, t.queryBudget = len(t.accesses), len(t.files), queriesPerSession
 		for _, s := range t.sessions {
 			s.liveEndIndex = min(s.liveEndIndex, t.burstIndex)

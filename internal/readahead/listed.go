@@ -2,9 +2,13 @@ package readahead
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/tree"
 )
+
+// LoadGap without a new name or a read suggests that a process has ended one load, and that the next may be of other files.
+const LoadGap = 250 * time.Millisecond
 
 const (
 	// minUnlistedReadCount reads outside the listed ranges show that the task reads other tiles than earlier ones did.
@@ -45,6 +49,8 @@ type listState struct {
 	// listedScore rises with each used file that was confirmed, and falls with any other.
 	listedScore    int
 	listedUseCount int
+	// listedUseTime is that of the last use of such a file, or of a later read that followed within LoadGap.
+	listedUseTime time.Time
 	// expectedBytes is what the profile's tasks have read.
 	expectedBytes int64
 	isInCrowd     bool
@@ -168,10 +174,20 @@ func (t *task) proposeTiles(proposals []proposal) []proposal {
 }
 
 func (t *task) recordListedUse(f *file) {
-	if f.isListed {
-		t.listedScore, t.listedUseCount = min(t.listedScore+1, listedScoreLimit), t.listedUseCount+1
-	} else {
+	switch now := time.Now(); {
+	case f.isListed:
+		t.listedScore, t.listedUseCount, t.listedUseTime = min(t.listedScore+1, listedScoreLimit), t.listedUseCount+1, now
+	case now.Sub(t.listedUseTime) >= LoadGap:
+		t.listedScore = 0
+	default:
 		t.listedScore = max(t.listedScore-1, 0)
+	}
+}
+
+// extendListedUse keeps the reads of a large file from counting as a gap.
+func (t *task) extendListedUse() {
+	if now := time.Now(); now.Sub(t.listedUseTime) < LoadGap {
+		t.listedUseTime = now
 	}
 }
 

@@ -58,3 +58,15 @@ func TestCachedCallsPassAHeldLockAndKeepTheirOrder(t *testing.T) {
 		})
 	})
 }
+
+func TestLoadAfterOneWithAProfileIsWalkedAtOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		listed, unlisted := f.addFiles("/shots/a", "", 100, kiB), f.addFiles("/shots/b", "", 100, kiB)
+		f.listFiles(listed)
+		f.readFiles(listed)
+		time.Sleep(LoadGap)
+		f.missedCount = 0
+		f.readFiles(unlisted)
+		assert.Less(t, f.missedCount, 6)
+	})
+}

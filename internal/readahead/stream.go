@@ -90,6 +90,7 @@ func (s *stream) advanceTo(requested Range) {
 func (t *task) recordRead(threadID uint32, f *file, requested Range) (proposals []proposal) {
 	isFirstRead, wasReadWhole := f.readBytes == 0, f.isReadWhole()
 	t.tickReadBytes += requested.Length
+	t.extendListedUse()
 	if f.readBytes += requested.Length; isFirstRead {
 		t.recordFirstRead(f)
 	}

@@ -18,6 +18,8 @@ const (
 	maxBurstGap   = 500 * time.Millisecond
 	// One file is enough if the directory has at most maxTrustedSize entries, and there is only a suspicion.
 	maxTrustedSize = 64
+	// It is also enough after a write or a revocation, if the task has just used minLoadFileCount files anywhere.
+	minLoadFileCount = 16
 	// A file that changed minOverwriteDelay after its directory was not merely created.
 	minOverwriteDelay = 2 * time.Second
 
@@ -70,6 +72,17 @@ func (d *directory) getBurstCount(now time.Time) int {
 	return d.burstCount
 }
 
+// isPartOfLoad reports a small directory of which the task has just used a file, among minLoadFileCount others.
+func (d *directory) isPartOfLoad(now time.Time) bool {
+	if d.getBurstCount(now) == 0 || d.node.Root.Content.Size > maxTrustedSize {
+		return false
+	}
+	for d.parent != nil {
+		d = d.parent
+	}
+	return d.getBurstCount(now) >= minLoadFileCount
+}
+
 // recordHost notes who has changed a directory whose files the task uses.
 func (t *task) recordHost(d *directory) {
 	if d != nil && d.node.Exists() && (d.burstCount >= minBurstCount || d.node.Root.Content.Size <= maxTrustedSize) &&
@@ -80,7 +93,7 @@ func (t *task) recordHost(d *directory) {
 
 // isBeingWritten reports whether the walk should skip d, which is at or below a directory that the task entered at enterTime.
 func (t *task) isBeingWritten(d *directory, enterTime time.Time) bool {
-	if d.getBurstCount(time.Now()) >= minBurstCount || d.usedFileCount >= maxTrustedSize {
+	if now := time.Now(); d.getBurstCount(now) >= minBurstCount || d.usedFileCount >= maxTrustedSize || d.isPartOfLoad(now) {
 		return false
 	}
 	if last, hasBackoff := t.backoffs.GetIfPresent(d.identity); hasBackoff && time.Since(last.startTime) < last.duration {

@@ -135,3 +135,20 @@ func TestWriterThatLaterReadsItsFilesGetsTheirLeases(t *testing.T) {
 		require.Less(t, f.missedCount, 2*minBurstCount)
 	})
 }
+
+func TestLoadWaitsOnceInEachSmallDirectoryThatItsPeerHasWritten(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const directoryCount = 10
+		var files []*fakeNode
+		for index := range directoryCount {
+			files = slices.Concat(files, f.addFiles(fmt.Sprint("/shot/layer", index), "", 25, kiB))
+		}
+		f.overwriteFiles(files, 1)
+		for _, n := range files {
+			n.isLeased = false
+		}
+		f.missedCount = 0
+		f.visitFiles(files, 1, func(caller Caller, n *fakeNode) { f.predictor.RecordOpen(caller, n.Node) })
+		require.Less(t, f.missedCount, 3*directoryCount)
+	})
+}
