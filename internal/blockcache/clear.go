@@ -54,7 +54,7 @@ func (d *diskTier) forgetAll() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.mu.locations, d.mu.segments, d.mu.size = map[key]location{}, map[uint32]*segment{}, 0
-	d.mu.queue, d.mu.queuedData = nil, map[key][]byte{}
+	d.mu.queue, d.mu.queuedData, d.mu.skipped = nil, map[key][]byte{}, segment{}
 	d.queuedBytes.Store(0)
 	d.ghosts = ghostTable{}
 }

@@ -40,7 +40,9 @@ type diskTier struct {
 
 		queue      []queuedBlock
 		queuedData map[key][]byte // the queue and the batch that is being written
-		isClosed   bool
+		// skipped has the blocks that the full queue has refused, until the writer adds them to its ghosts.
+		skipped  segment
+		isClosed bool
 	}
 	queuedBytes atomic.Int64
 
@@ -52,10 +54,11 @@ type diskTier struct {
 	direct directWriter
 
 	// Only the writer goroutine uses these.
-	lastNumber uint32
-	protected  [maxConcurrentBatches]segmentWriter
-	probation  segmentWriter
-	ghosts     ghostTable
+	evictedNumbers []uint32
+	lastNumber     uint32
+	protected      [maxConcurrentBatches]segmentWriter
+	probation      segmentWriter
+	ghosts         ghostTable
 }
 
 type queuedBlock struct {
@@ -105,6 +108,7 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 		}
 	}
 	d.evictSegments(0, d.readSpaceLimit())
+	d.removeEvictedFiles()
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	go d.runWriter(ctx)
@@ -244,6 +248,9 @@ func (d *diskTier) put(hash id.Hash, data []byte, buffer *blockbuffer.Buffer) {
 	case isOnDisk, isQueued, d.mu.isClosed:
 	case d.queuedBytes.Load()+block.getQueuedSize() > d.config.getQueueCapacity():
 		d.skippedBytes.Add(float64(len(data)))
+		if skipped := &d.mu.skipped; len(skipped.keys) < maxGhostCount {
+			skipped.keys, skipped.size, skipped.useTime = append(skipped.keys, block.key), skipped.size+int64(len(data)), d.mu.clock
+		}
 	default:
 		buffer.Retain()
 		d.enqueueLocked(block)

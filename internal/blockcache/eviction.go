@@ -61,6 +61,17 @@ func (g *ghostTable) add(evicted *segment, byteLimit int64) {
 	}
 }
 
+// rememberSkippedBlocks treats them as evicted. Otherwise each frame of a cycle would find them new, and let them displace others.
+func (d *diskTier) rememberSkippedBlocks(limit spaceLimit) {
+	d.mu.Lock()
+	skipped := d.mu.skipped
+	d.mu.skipped = segment{}
+	d.mu.Unlock()
+	if len(skipped.keys) > 0 {
+		d.ghosts.add(&skipped, limit.byteCount)
+	}
+}
+
 // countsHitsLocked is false for the most recently used quarter of the segments. A prefetched block's reader, and the peers
 // that load the same shot, are no sign that a block will be used again.
 func (d *diskTier) countsHitsLocked(number uint32) bool {
@@ -122,7 +133,7 @@ func (d *diskTier) splitByAdmission(blocks []queuedBlock, limit spaceLimit) (pro
 	return protected, probation
 }
 
-// evictSegments removes segments until newBytes more fit, and reports whether they do.
+// evictSegments forgets segments until newBytes more fit, and reports whether they do. removeEvictedFiles must follow.
 func (d *diskTier) evictSegments(newBytes int64, limit spaceLimit) bool {
 	for d.getSize()+newBytes > limit.byteCount || d.countBlocks() >= limit.blockCount {
 		victim, probation, probationBytes := d.findOldestSegments()
@@ -137,9 +148,16 @@ func (d *diskTier) evictSegments(newBytes int64, limit spaceLimit) bool {
 			d.copyForward(hits)
 		}
 		d.ghosts.add(evicted, limit.byteCount)
-		d.removeSegmentFiles(victim.number)
+		d.evictedNumbers = append(d.evictedNumbers, victim.number)
 	}
 	return true
+}
+
+func (d *diskTier) removeEvictedFiles() {
+	for _, number := range d.evictedNumbers {
+		d.removeSegmentFiles(number)
+	}
+	d.evictedNumbers = nil
 }
 
 // forgetSegment returns the segment with number, and its blocks that were read since it was last renewed.

@@ -56,6 +56,7 @@ func (d *diskTier) checkSpace() {
 		d.forgetRemovedSegments()
 	}
 	d.evictSegments(0, d.readSpaceLimit())
+	d.removeEvictedFiles()
 }
 
 func (d *diskTier) hasDataFile(number uint32) bool {

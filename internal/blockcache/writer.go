@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,6 +84,7 @@ func (d *diskTier) writeQueue() {
 	d.mu.Unlock()
 	for len(blocks) > 0 {
 		limit := d.readSpaceLimit()
+		d.rememberSkippedBlocks(limit)
 		count, batches := d.planBatches(blocks, limit)
 		if err := d.writeBatches(batches, limit); err != nil {
 			d.config.Logger.Warn("cannot write to the disk cache", "error", err)
@@ -111,12 +113,11 @@ func (d *diskTier) planBatches(blocks []queuedBlock, limit spaceLimit) (count in
 		}
 	}
 	var probation []queuedBlock
-	for count < len(blocks) && len(batches) < limit.getBatchCount() && len(probation) == 0 {
+	for index := 0; count < len(blocks) && index < limit.getBatchCount(); index++ {
 		length, _ := measureBatch(blocks[count:], min(batchSize, limit.getSegmentSize()/4))
-		var protected []queuedBlock
-		protected, probation = d.splitByAdmission(blocks[count:count+length], limit)
+		protected, returned := d.splitByAdmission(blocks[count:count+length], limit)
 		addBatch(&d.protected[len(batches)], protected)
-		count += length
+		count, probation = count+length, append(probation, returned...)
 	}
 	addBatch(&d.probation, probation)
 	return count, batches
@@ -124,6 +125,7 @@ func (d *diskTier) planBatches(blocks []queuedBlock, limit spaceLimit) (count in
 
 // writeBatches returns no error if batches only do not fit.
 func (d *diskTier) writeBatches(batches []*batch, limit spaceLimit) (err error) {
+	defer d.removeEvictedFiles()
 	var size int64
 	for _, b := range batches {
 		size += b.size
@@ -145,11 +147,16 @@ func (d *diskTier) writeBatches(batches []*batch, limit spaceLimit) (err error) 
 			d.removeSegmentFiles(b.writer.number)
 		}
 	}
+	var removal sync.WaitGroup
+	if len(d.evictedNumbers) > 0 { // Removing a segment takes about as long as writing the batches.
+		removal.Go(d.removeEvictedFiles)
+	}
 	goroutine.RunInParallel(batches, func(b *batch) {
 		if b.err == nil {
 			b.err = d.appendBlocks(b.writer, b.blocks, b.size)
 		}
 	})
+	removal.Wait()
 	for _, b := range batches {
 		if err = cmp.Or(err, b.err); b.err != nil || b.writer.dataSize >= limit.getSegmentSize() {
 			d.closeSegment(b.writer)
@@ -181,7 +188,7 @@ func (d *diskTier) appendBlocks(writer *segmentWriter, blocks []queuedBlock, siz
 		indexData = appendIndexEntry(indexData, indexEntry{block.key, location})
 		writer.dataSize += int64(len(block.data))
 	}
-	if err := d.writeData(writer.dataFile, blocks, offset, writer.dataSize-offset); err != nil {
+	if err := d.writeData(writer, blocks, offset, writer.dataSize-offset); err != nil {
 		return err
 	}
 	if _, err := writer.indexFile.Write(bytes.Clone(indexData)); err != nil {
@@ -205,9 +212,11 @@ func (d *diskTier) createSegment(writer *segmentWriter) (err error) {
 	return err
 }
 
-// writeData writes blocks, which have size bytes, at offset of file.
-func (d *diskTier) writeData(file vfs.File, blocks []queuedBlock, offset, size int64) error {
-	if d.direct.tryWrite(file, blocks, offset, size, &d.queuedBytes) {
+// writeData writes blocks, which have size bytes, at offset of the data file of writer.
+func (d *diskTier) writeData(writer *segmentWriter, blocks []queuedBlock, offset, size int64) error {
+	file := writer.dataFile
+	// A probation segment is usually removed before the kernel would write it to the disk.
+	if !writer.isProbation && d.direct.tryWrite(file, blocks, offset, size, &d.queuedBytes) {
 		return nil
 	}
 	// The block data is shared with readers, and vfs.File.Write may modify its argument, unlike WriteAt.
