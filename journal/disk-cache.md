@@ -62,3 +62,42 @@ The other half is for the store and the user. While the tier is not empty it che
 It went on writing to the removed file, could create no other, and still listed the removed blocks, while `warm` reported success. Each batch now
 checks its file, each segment creates the directory, and `Cache.Warm` returns the failure of its own writes. After a removal, `warm` and a read of
 256 MiB fetched nothing again.
+
+## A feature shot on 64 threads
+
+`pumalo bench feature-shot --shot-size 3500MB --frames 3 --evict-directories ...` is a tenth of the real shot, in 6,500 files. The reader stores nothing, and four other
+peers on the same machine serve it over loopback. The load average was 25 to 130, and the disk writes 2.1-2.4 GB/s with `O_DIRECT`. The pages of the shot and
+of the cache are dropped before each frame.
+
+The worst gap was that the next frame did not come from the cache. The first arrived at about 2 GB/s, and the one writer, which copies a batch and then waits for
+it, took less than half of that. A backlog is now written as up to eight batches at once. They go to separate segments, because ext4 serializes writes that extend one file.
+
+| With a cache that holds the shot | Share fetched in frame 2 | In frame 3 | Frame 1, s |
+|---|---|---|---|
+| One batch at a time, four runs | 0.39, 0.30, 0.37, 0.36 | 0.15, 0.13, 0.19, 0.21 | 1.7, 2.1, 1.6, 1.6 |
+| Eight, three runs | 0, 0, 0 | 0, 0, 0 | 3.2, 2.0, 1.8 |
+
+The first frame now also pays for writing the 60% that it used to skip.
+
+### Reading it back
+
+| Next frame through `pumalo run`, with `memory_cache = "256MiB"`, three alternating runs | Median, s | The peer's CPU seconds |
+|---|---|---|
+| ext4 itself | 1.06, 1.01, 1.14 | |
+| Reads through the page cache (kept) | 1.65, 1.79, 1.68 | 12.5, 11.7, 12.2 |
+| With `POSIX_FADV_RANDOM` | 1.57, 2.03, 2.92 | 13.2, 13.5, 11.2 |
+| With `O_DIRECT` for blocks of 128 KiB or more | 3.75, 3.52, 4.28 | 15.8, 15.1, 15.6 |
+
+The wrong guess was that `O_DIRECT` would win, because `pread` was 30% of the peer's CPU time. The kernel's readahead in a segment fetches the next blocks of the same
+files, which were written together, in requests of several MiB. The rest was the collector (20%), the reply's copy (14%) and BLAKE3 (9%). These runs precede the reuse of block buffers.
+
+### A cache of two thirds
+
+With the default `memory_cache`, frames 2 to 4 fetched 36-38% of the shot. With 192 MiB the queue holds 64 MiB, and still overflows. A block that it had refused counted as new
+in the next frame, and so displaced a kept one. These runs have the cache on `tmpfs`:
+
+| `memory_cache = "192MiB"` | Frame 2 | Frame 3 |
+|---|---|---|
+| Before | 0.47, 0.50, 0.47 | 0.52, 0.46, 0.47 |
+| Skipped blocks count as evicted | 0.48, 0.51 | 0.41, 0.44 |
+| And probation batches are joined and use the page cache, while evicted files are removed beside the next write (not measured apart) | 0.43, 0.44, 0.41, 0.43, 0.52 | 0.39, 0.39, 0.40, 0.39, 0.39 |

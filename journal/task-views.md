@@ -140,7 +140,7 @@ The kernel can reclaim the pages and the slab, and the peer still caches each bl
 | Option | Result |
 |---|---|
 | **One file system for each commit index** | The table above |
-| One for each user, with a directory for each commit index as the task's root | Not built. Files of one version would share an inode and its pages, as under `.pumalo/at`. Before Linux 6.15 the peer cannot make a detached mount of a subdirectory, and a device would no longer name one view. It is the next step if this memory matters |
+| One for each user, with a directory for each commit index as the task's root | Not built. Files of one version would share an inode and its pages, as under `.pumalo/at`. Before Linux 6.15 the peer cannot make a detached mount of a subdirectory, and a device would no longer name one view. [Built later](shared-views.md) |
 | FUSE passthrough to one shared file | Not built. It needs an OPEN request for each file, which is the round trip that views avoid |
 | Never advancing | Needs no test for idleness, but the next frame took 93 ms instead of 55 (below) |
 
@@ -176,6 +176,8 @@ The random test, with 125 tasks, on three seeds each:
 | None of a listing | 0 of 3: the kernel drops it when the modification time changes. A test that restores that time now covers it |
 
 ## Permissions
+
+[The change feed](shared-views.md#sleeping-tasks) has since replaced most of this polling.
 
 Entries have no timeout, so a busy view polls its pointers: directories each second, files every 3 s or at 2,400 a second. It reads them at a
 commit index, because a linearizable read would take leases that every save must revoke. Only a changed path is evaluated.
