@@ -2,8 +2,10 @@ package state
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,4 +81,34 @@ func BenchmarkHistory(b *testing.B) {
 		_, err := s.Prune(b.Context())
 		require.NoError(b, err)
 	})
+}
+
+// BenchmarkApply reports the time of one entry of 300 transactions, for which every later commit waits.
+func BenchmarkApply(b *testing.B) {
+	for _, hasFeed := range []bool{false, true} {
+		b.Run(fmt.Sprint("feed=", hasFeed), func(b *testing.B) {
+			s := newTestStore(b)
+			if hasFeed {
+				s.startFeed()
+			}
+			const keyCount, entrySize = 210_000, 300
+			transactions := make([]*pointer.Transaction, entrySize)
+			var durations []time.Duration
+			for count := 0; b.Loop(); {
+				for index := range transactions {
+					transactions[index] = &pointer.Transaction{Swaps: []pointer.Swap{deriveSwap(count%keyCount, uint32(1+count/keyCount))}}
+					count++
+				}
+				batch, startTime := s.newBatch(transactions...), time.Now()
+				require.Empty(b, s.applyBatch(batch).Refusals)
+				if durations = append(durations, time.Since(startTime)); len(durations)%140 == 0 {
+					require.NoError(b, s.WritePending())
+				}
+			}
+			slices.Sort(durations)
+			for name, quantile := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "p99.8-µs": 0.998} {
+				b.ReportMetric(float64(durations[int(quantile*float64(len(durations)))].Microseconds()), name)
+			}
+		})
+	}
 }

@@ -20,7 +20,9 @@ const (
 	maxFeedTailBytes = 16 << 20
 	feedArenaBytes   = 256 << 10
 	feedRowOverhead  = 80 // of a feedRow in memory
-	feedChunkBytes   = 12 << 10
+	// A segment of the tail ends after feedArenaBytes. One slice of all rows would be copied, with commits waiting, whenever it grew.
+	maxFeedSegmentRows = feedArenaBytes / (feedRowOverhead + ringpb.SwapSize)
+	feedChunkBytes     = 12 << 10
 	// feedRowHeaderSize is that of the commit index, commit time, directory count and flag, and identity count.
 	feedRowHeaderSize = 8 + 8 + 4 + 4
 )
@@ -35,15 +37,33 @@ type feedRow struct {
 	soleKey uint32
 }
 
-// feedTail has every row after afterIndex. Rows are never changed in place, so a reader needs the lock only to copy the slice.
+// feedTail has every row after afterIndex. Rows are never changed in place, so a reader needs the lock only to copy the struct.
 type feedTail struct {
-	rows       []feedRow
+	segments   []feedSegment // complete ones, oldest first
+	open       feedSegment   // which has the last row
 	afterIndex uint64
 	byteCount  int
 	// arena has the bytes of the newest rows, so that a commit allocates nothing.
 	arena []byte
 	// appended, if not nil, is closed by the next entry that adds a row.
 	appended chan struct{}
+}
+
+type feedSegment struct {
+	rows      []feedRow
+	byteCount int
+}
+
+func (s *feedSegment) getLastIndex() uint64 { return s.rows[len(s.rows)-1].index }
+
+func (t *feedTail) appendRow(row feedRow) {
+	if t.open.byteCount >= feedArenaBytes {
+		t.segments, t.open = append(t.segments, t.open), feedSegment{rows: make([]feedRow, 0, min(2*len(t.open.rows), maxFeedSegmentRows+1))}
+	}
+	t.open.rows, t.open.byteCount = append(t.open.rows, row), t.open.byteCount+row.getSize()
+	for t.byteCount += row.getSize(); t.byteCount > maxFeedTailBytes && len(t.segments) > 0; t.segments = slices.Clone(t.segments[1:]) {
+		t.afterIndex, t.byteCount = t.segments[0].getLastIndex(), t.byteCount-t.segments[0].byteCount
+	}
 }
 
 func (r *feedRow) getSize() int { return feedRowOverhead + len(r.directories) + len(r.swaps) }
@@ -75,10 +95,8 @@ func (s *Store) appendFeedRowLocked(transaction *ringpb.Transaction) {
 	if len(row.directories) == ringpb.IdentitySize {
 		row.soleKey = decodeFilterKey(row.directories)
 	}
-	s.pending.feed, tail.rows = append(s.pending.feed, row), append(tail.rows, row)
-	for tail.byteCount += row.getSize(); tail.byteCount > maxFeedTailBytes; tail.rows = tail.rows[1:] {
-		tail.afterIndex, tail.byteCount = tail.rows[0].index, tail.byteCount-tail.rows[0].getSize()
-	}
+	s.pending.feed = append(s.pending.feed, row)
+	tail.appendRow(row)
 	if tail.appended != nil {
 		close(tail.appended)
 		tail.appended = nil
@@ -90,7 +108,7 @@ func (s *Store) GetFeedSignal(index id.CommitIndex) <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tail := &s.feedTail
-	if uint64(index) < tail.afterIndex || len(tail.rows) > 0 && uint64(index) < tail.rows[len(tail.rows)-1].index {
+	if uint64(index) < tail.afterIndex || len(tail.open.rows) > 0 && uint64(index) < tail.open.getLastIndex() {
 		return closedSignal
 	}
 	if tail.appended == nil {

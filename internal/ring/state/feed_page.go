@@ -89,7 +89,7 @@ func (s *Store) checkFeedCursorLocked(afterIndex uint64) error {
 // ReadFeed returns the rows after query.AfterIndex that match filter, without a header. The store must have applied that index.
 func (s *Store) ReadFeed(query *ringpb.FeedQuery, filter *FeedFilter) (*ringpb.FeedPage, error) {
 	s.mutex.RLock()
-	tailRows, isInTail := s.feedTail.rows, query.AfterIndex >= s.feedTail.afterIndex
+	tail, isInTail := s.feedTail, query.AfterIndex >= s.feedTail.afterIndex
 	page, err := &ringpb.FeedPage{LastIndex: s.metadata.CommitIndex, OldestIndex: s.getOldestFeedCursorLocked()}, s.checkFeedCursorLocked(query.AfterIndex)
 	s.mutex.RUnlock()
 	if err != nil {
@@ -120,7 +120,12 @@ func (s *Store) ReadFeed(query *ringpb.FeedQuery, filter *FeedFilter) (*ringpb.F
 		return true
 	}
 	if isInTail {
-		scanFeedTail(tailRows, query.AfterIndex, filter, visit)
+		for index := 0; index < len(tail.segments) && tail.segments[index].rows[0].index <= page.LastIndex; index++ {
+			if tail.segments[index].getLastIndex() > query.AfterIndex {
+				scanFeedTail(tail.segments[index].rows, query.AfterIndex, filter, visit)
+			}
+		}
+		scanFeedTail(tail.open.rows, query.AfterIndex, filter, visit)
 	} else if err := s.scanStoredFeed(query.AfterIndex, page.LastIndex, visit); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,7 @@ type Store struct {
 
 	writeSemaphore chan struct{} // serializes WritePending
 	writeErr       error         // repeated by every later WritePending, because the failed batch is lost
+	lastRowCount   int           // of the last WritePending, up to maxReservedRows
 	writtenIndex   atomic.Uint64 // the last commit index that database reads reflect
 	durableIndex   atomic.Uint64 // a log index that is flushed
 	membership     atomic.Pointer[ringpb.Membership]

@@ -11,6 +11,8 @@ import (
 // maxPendingRows is the number of unwritten history rows at which Apply waits for the database.
 const maxPendingRows = 1 << 21
 
+const maxReservedRows = 1 << 16
+
 type timeRow struct {
 	unixNano    int64
 	commitIndex uint64
@@ -44,10 +46,15 @@ func (s *Store) WritePending() error {
 		return s.writeErr
 	}
 
+	// The next rows go into slices of the last size, so that no commit waits while they grow.
+	next := newPendingWrites()
+	next.history, next.feed = make([]linkedRow, 0, s.lastRowCount+s.lastRowCount/4), make([]feedRow, 0, s.lastRowCount+s.lastRowCount/4)
+
 	// Set and Delete fail only on an indexed batch.
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	pending, commitIndex := s.takePending(batch)
+	pending, commitIndex := s.takePending(batch, next)
+	s.lastRowCount = min(len(pending.feed), len(pending.history), maxReservedRows)
 	if !pending.hasChanges {
 		return nil
 	}
@@ -69,14 +76,14 @@ func (s *Store) WritePending() error {
 	return nil
 }
 
-// takePending resets the pending writes, and adds the metadata, records and sessions among them to batch.
-func (s *Store) takePending(batch *pebble.Batch) (pending pendingWrites, commitIndex uint64) {
+// takePending replaces the pending writes by next, and adds the metadata, records and sessions among them to batch.
+func (s *Store) takePending(batch *pebble.Batch, next pendingWrites) (pending pendingWrites, commitIndex uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.pending.hasChanges {
 		return pendingWrites{}, 0
 	}
-	pending, s.pending = s.pending, newPendingWrites()
+	pending, s.pending = s.pending, next
 	pending.generation = s.generations.addRows(len(pending.history), s.metadata)
 	_ = batch.Set([]byte{prefixMetadata}, encodeMessage(s.metadata), nil)
 	for recordKey := range pending.recordKeys {
