@@ -3,10 +3,8 @@ package ring_test
 import (
 	"bytes"
 	"context"
-	"flag"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,16 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
 	"github.com/pumalo/pumalo/internal/simnet"
-	"github.com/pumalo/pumalo/internal/testenv"
-)
-
-var (
-	modelClientCount = flag.Int("commits.clients", 0, "run TestCommitModel with this many clients")
-	modelRate        = flag.Float64("commits.rate", 30_000, "the commits a second that they offer")
 )
 
 // startPauses holds the messages of members for half of the time, in pauses with a mean of 15 ms, until stop is called.
@@ -187,60 +178,4 @@ func TestSlowFollowersNeitherRelayNorDelayCommitsUntilTheyRecover(t *testing.T) 
 		load.stop()
 		f.waitUntilAllInSync()
 	})
-}
-
-// TestCommitModel prints the latency of commits with a round trip of 3 ms and syncs of 1 ms, on the fake clock and without a
-// cost for CPU time or packets. See journal/slow-members.md.
-func TestCommitModel(t *testing.T) {
-	if *modelClientCount == 0 {
-		testenv.SkipOptional(t, "the model needs -commits.clients")
-	}
-	options := ringtest.Options{MemberCount: 5, WitnessCount: 15, WrapFS: newSyncDelay(func(*ringtest.Member) time.Duration { return time.Millisecond })}
-	for name, selectPaused := range map[string]func(*fixture) []*ringtest.Member{
-		"none":            func(*fixture) []*ringtest.Member { return nil },
-		"leader":          func(f *fixture) []*ringtest.Member { return []*ringtest.Member{f.waitForLeader()} },
-		"one follower":    func(f *fixture) []*ringtest.Member { return f.listFollowers()[:1] },
-		"three followers": func(f *fixture) []*ringtest.Member { return f.listFollowers()[:3] },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithRing(t, options, func(f *fixture) {
-				f.Network.SetConditions(simnet.Conditions{MinimumDelay: 1500 * time.Microsecond, MaximumDelay: 1500 * time.Microsecond})
-				f.waitUntilAllInSync()
-				time.Sleep(2 * time.Second)
-				defer startPauses(f, selectPaused(f)...)()
-				latencies := offerCommits(f, 3*time.Second, time.Second)
-				f.t.Logf("p50 %v, p99 %v", latencies[len(latencies)/2].Round(time.Millisecond/10), latencies[len(latencies)*99/100].Round(time.Millisecond/10))
-			})
-		})
-	}
-}
-
-// offerCommits runs an open loop, and returns the sorted latencies of the commits that start after warmUp.
-func offerCommits(f *fixture, warmUp, duration time.Duration) (latencies []time.Duration) {
-	clients := make([]*ringclient.Client, *modelClientCount)
-	for index := range clients {
-		clients[index] = f.NewClient(nil)
-	}
-	var mutex sync.Mutex
-	var commits sync.WaitGroup
-	const step = 250 * time.Microsecond
-	for startTime, count := time.Now(), 0.0; time.Since(startTime) < warmUp+duration; time.Sleep(step) {
-		for ; count < time.Since(startTime).Seconds()**modelRate; count++ {
-			isMeasured := time.Since(startTime) >= warmUp
-			commits.Go(func() {
-				latency := measureDuration(func() {
-					_, err := clients[rand.N(len(clients))].Commit(f.t.Context(), newSwap(id.NewIdentity(), 0, 1))
-					assert.NoError(f.t, err)
-				})
-				if isMeasured {
-					mutex.Lock()
-					defer mutex.Unlock()
-					latencies = append(latencies, latency)
-				}
-			})
-		}
-	}
-	commits.Wait()
-	slices.Sort(latencies)
-	return latencies
 }

@@ -133,12 +133,13 @@ func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit, blocks
 	if err != nil && sender.request != nil {
 		err = newOutcomeUnknownError(err)
 	}
+	callTime := time.Since(sendTime)
 	c.commits.mutex.Lock()
+	c.commits.recordLatencyLocked(callTime)
 	c.commits.batchWindow.release(sender.request.GetSequence())
 	c.commits.mutex.Unlock()
 
 	index, refusals := sender.result.GetFirstIndex(), sender.result.GetRefusals()
-	callTime := time.Since(sendTime)
 	for i, pending := range sender.commits {
 		c.pacingSeconds.Observe(sendTime.Sub(pending.startTime).Seconds())
 		c.callSeconds.Observe(callTime.Seconds())

@@ -16,6 +16,12 @@ const (
 	// See journal/read-leases.md.
 	unpacedBatchCount = 2
 	batchInterval     = 500 * time.Microsecond
+	// That alone lets the queues of an overloaded ring grow until requests time out. So the interval for each is also at least the
+	// latency over latencyDivisor, which leaves about four in flight. The latency is the least of the last latencyCount batches,
+	// because a wait for a lease holder delays only some. See journal/ring-overload.md.
+	latencyDivisor, latencyCount = 16, 4
+	// maxLatency keeps the batches that waited through an outage from delaying the next ones.
+	maxLatency = 500 * time.Millisecond
 
 	// groupTimeout is how long a transaction waits for the others of its pointer.Group.
 	groupTimeout = 2 * time.Millisecond
@@ -36,6 +42,7 @@ type commitQueue struct {
 	mutex                        sync.Mutex
 	activeCount                  int
 	lastSendTime                 time.Time
+	latencies                    [latencyCount]time.Duration // the newest first
 	queue                        []*pendingCommit
 	groupDueTime                 time.Time // unless it is zero, queue has members of a group, which are not paced
 	pacingTimer                  *time.Timer
@@ -67,7 +74,7 @@ func (q *commitQueue) getPacingDelayLocked() time.Duration {
 	}
 	interval := q.getIntervalLocked()
 	if q.activeCount >= unpacedBatchCount {
-		interval = max(interval, time.Duration(q.activeCount)*batchInterval)
+		interval = max(interval, time.Duration(q.activeCount)*max(batchInterval, min(slices.Min(q.latencies[:]), maxLatency)/latencyDivisor))
 	}
 	return interval - time.Since(q.lastSendTime)
 }
@@ -108,6 +115,11 @@ func (q *commitQueue) enqueueIfBusy(pending *pendingCommit) bool {
 		q.sendQueuedLocked()
 	}
 	return true
+}
+
+func (q *commitQueue) recordLatencyLocked(latency time.Duration) {
+	copy(q.latencies[1:], q.latencies[:])
+	q.latencies[0] = latency
 }
 
 // deactivate ends an active batch.
