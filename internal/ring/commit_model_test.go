@@ -70,6 +70,7 @@ func TestOverloadModel(t *testing.T) {
 		}
 		offerCalls(f, 0.3, []float64{1, *modelOverload, *modelOverload, *modelOverload, 1, 1, 1})
 		for _, member := range f.Members {
+			f.t.Logf("%s sent these messages: %v", member.Name, countMessagesByMethod(member.Endpoint))
 			member.Kill()
 		}
 		time.Sleep(time.Minute) // The links deliver their last messages.
@@ -119,6 +120,16 @@ func offerCalls(f *fixture, readShare float64, rateFactors []float64) {
 	for second := range rateFactors {
 		f.t.Logf("second %d: commits %s; reads %s", second, describeLatencies(commitLatencies[second]), describeLatencies(readLatencies[second]))
 	}
+}
+
+func countMessagesByMethod(endpoint *simnet.Endpoint) map[string]uint64 {
+	counts := map[string]uint64{}
+	for method, traffic := range endpoint.GetTrafficByMethod() {
+		if traffic.SentMessages >= 200 {
+			counts[method] = traffic.SentMessages
+		}
+	}
+	return counts
 }
 
 func describeLatencies(latencies []time.Duration) string {

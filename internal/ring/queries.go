@@ -33,6 +33,7 @@ func (r *replica) newHeader() *ringpb.Header {
 
 func (r *replica) answerProbe(request *ringpb.ProbeRequest) *ringpb.ProbeResponse {
 	r.pacer.otherCount.Add(1)
+	r.requestMeter.RecordRequest()
 	response := &ringpb.ProbeResponse{Header: r.newHeader()}
 	if membership := r.store.GetMembership(); membership.Version > request.MembershipVersion {
 		response.Membership = membership

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -22,7 +24,8 @@ const (
 	// maxPayloadSize limits a relayed request. The cost of a larger one is in its bytes.
 	maxPayloadSize = 8 << 10
 
-	// silenceTimeout is how long a request waits for a relay from which nothing arrives.
+	// silenceTimeout is how long a request waits for a relay from which nothing arrives, besides twice the latency of the last
+	// answer. The client probes the relay halfway, because the leader may be the slow one.
 	silenceTimeout = 150 * time.Millisecond
 	// After a relay has failed, requests go to the leader for a pause, and then to the next relay. The pause grows fourfold until
 	// a relay answers, because all may be unreachable or of an earlier release.
@@ -36,6 +39,8 @@ type Client struct {
 	transport rpc.Transport
 
 	meter        Meter
+	latency      atomic.Int64 // of the last answer
+	isProbing    atomic.Bool
 	leaderRate   atomic.Uint32
 	leaderHeader atomic.Pointer[ringpb.Header]
 
@@ -108,21 +113,49 @@ func (r *Route) recordOutcome(isAnswered bool) {
 	}
 }
 
+// watchRelay starts one interval after startTime. It returns once ctx has ended, or the relay has been silent for two intervals.
+func (r *Route) watchRelay(ctx context.Context, startTime time.Time, interval time.Duration) {
+	c := r.client
+	for silenceStart := startTime; ; {
+		if receiveTime := c.transport.GetLastReceiveTime(r.address); receiveTime.After(silenceStart) {
+			silenceStart = receiveTime
+		}
+		delay := interval - time.Since(silenceStart)
+		if delay <= -interval {
+			return
+		} else if delay <= 0 {
+			delay += interval
+			go c.probeRelay(r.address, interval)
+		}
+		if !goroutine.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// probeRelay only makes a live relay send something.
+func (c *Client) probeRelay(address string, timeout time.Duration) {
+	if c.isProbing.CompareAndSwap(false, true) {
+		defer c.isProbing.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		_ = c.transport.Call(ctx, address, ringpb.MethodProbe, &ringpb.ProbeRequest{MembershipVersion: math.MaxUint64}, &ringpb.ProbeResponse{})
+	}
+}
+
 // Call is rpc.Transport.Call at the leader. For a read it also returns the headers of followers, each from during the call.
 func (r *Route) Call(ctx context.Context, response rpc.Message) (followerHeaders []*ringpb.Header, err error) {
 	c := r.client
 	callCtx, cancel := context.WithTimeout(ctx, resultTimeout+silenceTimeout)
 	defer cancel()
 	startTime := time.Now()
-	defer time.AfterFunc(silenceTimeout, func() {
-		if !c.transport.GetLastReceiveTime(r.address).After(startTime) {
-			cancel()
-		}
-	}).Stop()
+	interval := (silenceTimeout + min(2*time.Duration(c.latency.Load()), leaderSilenceTimeout)) / 2
+	defer time.AfterFunc(interval, func() { r.watchRelay(callCtx, startTime, interval); cancel() }).Stop()
 	var result ringpb.RelayResult
 	request := &ringpb.RelayRequest{LeaderId: r.leaderID, MethodId: uint32(r.method.ID), Payload: encodeMessage(r.request)}
 	if err = c.transport.Call(callCtx, r.address, ringpb.MethodRelay, request, &result); err == nil && result.ErrorKind == 0 {
 		r.recordOutcome(true)
+		c.latency.Store(int64(time.Since(startTime)))
 		return result.FollowerHeaders, rpc.Decode(r.method, result.Payload, response)
 	}
 	if err == nil {

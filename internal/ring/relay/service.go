@@ -24,9 +24,10 @@ const (
 	// resultDelay collects the results of one batch of reads, or of one log entry.
 	resultDelay = 100 * time.Microsecond
 
-	// resultTimeout is longer than a commit waits for a lease holder.
-	resultTimeout = 500 * time.Millisecond
-	probeTimeout  = 50 * time.Millisecond
+	// A relay gives up on a request once no batch has come from the leader for leaderSilenceTimeout, which is longer than a
+	// commit waits for a lease holder, or after resultTimeout. Clients that left the relays of a leader that is only slow would swamp it.
+	leaderSilenceTimeout, resultTimeout = 500 * time.Millisecond, 3 * time.Second
+	probeHedgeDelay                     = 50 * time.Millisecond
 
 	// usePeriod is how long after a relayed request IsInUse reports true.
 	usePeriod = 100 * time.Millisecond
@@ -51,6 +52,7 @@ type Service struct {
 	// probeOffset selects the followers that confirm reads, and advances when one fails.
 	probeOffset     atomic.Uint32
 	lastRequestTime atomic.Pointer[time.Time] // as the leader
+	resultCount     atomic.Uint64             // as a relay
 
 	mutex      sync.Mutex
 	lastNumber uint64
@@ -102,36 +104,55 @@ func (s *Service) sendBatch(memberID uint64, batch *outgoingBatch) {
 	}
 }
 
-// probeFollowers returns the headers of the further followers that make a majority with this member and the leader. If that
-// needs a slow one it asks all, and takes the first answers.
+// probeFollowers returns the headers of the further followers that make a majority with this member and the leader. It asks all
+// others, and takes the first answers, if that needs a slow one or a probe fails or is late. Without them every reader would ask the leader.
 func (s *Service) probeFollowers(membership *ringpb.Membership, own *ringpb.Header, leaderID uint64) (headers []*ringpb.Header) {
 	others := slices.DeleteFunc(membership.ListVoters(), func(memberID uint64) bool { return memberID == own.MemberId || memberID == leaderID })
-	requiredCount := min(max(membership.GetMajority()-2, 0), len(others))
-	probeCount := len(others)
-	if fast := slices.DeleteFunc(slices.Clone(others), func(memberID uint64) bool { return slices.Contains(own.SlowMemberIds, memberID) }); len(fast) >= requiredCount {
-		others, probeCount = fast, requiredCount
-	}
-	offset, answers := s.probeOffset.Load(), make(chan *ringpb.Header, probeCount)
-	for index := range probeCount {
-		go func() {
-			ctx, cancel := context.WithTimeout(s.lifetime, probeTimeout)
-			defer cancel()
-			address := membership.FindByID(others[(uint64(offset)+own.MemberId+uint64(index))%uint64(len(others))]).Address
-			var response ringpb.ProbeResponse
-			if s.transport.Call(ctx, address, ringpb.MethodProbe, &ringpb.ProbeRequest{MembershipVersion: membership.Version}, &response) != nil {
-				response.Header = nil
-			}
-			answers <- response.Header
-		}()
-	}
-	for ; probeCount > 0 && len(headers) < requiredCount; probeCount-- {
-		if header := <-answers; header.GetIsCurrent() {
-			headers = append(headers, header)
+	requiredCount, offset := min(max(membership.GetMajority()-2, 0), len(others)), s.probeOffset.Load()
+	var fast, slow []uint64
+	for index := range others {
+		if memberID := others[(uint64(offset)+own.MemberId+uint64(index))%uint64(len(others))]; slices.Contains(own.SlowMemberIds, memberID) {
+			slow = append(slow, memberID)
 		} else {
-			s.probeOffset.CompareAndSwap(offset, offset+1)
+			fast = append(fast, memberID)
 		}
 	}
+	others = slices.Concat(fast, slow)
+	answers, probeCount := make(chan *ringpb.Header, len(others)), 0
+	startProbes := func(count int) {
+		for ; probeCount < count; probeCount++ {
+			go func(address string) { answers <- s.probeMember(address, membership.Version) }(membership.FindByID(others[probeCount]).Address)
+		}
+	}
+	if startProbes(requiredCount); len(fast) < requiredCount {
+		startProbes(len(others))
+	}
+	hedge := time.NewTimer(probeHedgeDelay)
+	defer hedge.Stop()
+	for answerCount := 0; answerCount < probeCount && len(headers) < requiredCount; {
+		select {
+		case header := <-answers:
+			if answerCount++; header.GetIsCurrent() {
+				headers = append(headers, header)
+				continue
+			}
+		case <-hedge.C:
+		}
+		s.probeOffset.CompareAndSwap(offset, offset+1)
+		startProbes(len(others))
+	}
 	return headers
+}
+
+// probeMember returns nil if the member does not answer.
+func (s *Service) probeMember(address string, membershipVersion uint64) *ringpb.Header {
+	ctx, cancel := context.WithTimeout(s.lifetime, leaderSilenceTimeout)
+	defer cancel()
+	var response ringpb.ProbeResponse
+	if s.transport.Call(ctx, address, ringpb.MethodProbe, &ringpb.ProbeRequest{MembershipVersion: membershipVersion}, &response) != nil {
+		return nil
+	}
+	return response.Header
 }
 
 // HandleRequest serves ringpb.MethodRelay. Every error except errkind.OutcomeUnknown means that the leader has not got request.
@@ -156,19 +177,31 @@ func (s *Service) HandleRequest(ctx context.Context, request *ringpb.RelayReques
 			confirmed = batch.confirmation
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, resultTimeout)
-	defer cancel()
-	select {
-	case result := <-results:
-		if confirmed != nil && result.ErrorKind == 0 {
-			<-confirmed.done
-			result.FollowerHeaders = append(slices.Clip(confirmed.headers), s.member.GetHeader())
-		}
-		return result, nil
-	case <-ctx.Done():
-	case <-s.lifetime.Done():
+	result, err := s.waitForResult(ctx, results)
+	if err == nil && confirmed != nil && result.ErrorKind == 0 {
+		<-confirmed.done
+		result.FollowerHeaders = append(slices.Clip(confirmed.headers), s.member.GetHeader())
 	}
-	return nil, errkind.OutcomeUnknown.Errorf("the ring leader has not answered a relayed request within %s", resultTimeout)
+	return result, err
+}
+
+func (s *Service) waitForResult(ctx context.Context, results <-chan *ringpb.RelayResult) (*ringpb.RelayResult, error) {
+	startTime, ticker := time.Now(), time.NewTicker(leaderSilenceTimeout)
+	defer ticker.Stop()
+	for isAdvancing := true; isAdvancing; {
+		resultCount := s.resultCount.Load()
+		select {
+		case result := <-results:
+			return result, nil
+		case <-ticker.C:
+			isAdvancing = s.resultCount.Load() != resultCount && time.Since(startTime) < resultTimeout
+		case <-ctx.Done():
+			isAdvancing = false
+		case <-s.lifetime.Done():
+			isAdvancing = false
+		}
+	}
+	return nil, errkind.OutcomeUnknown.Errorf("the ring leader has not answered a relayed request within %s", time.Since(startTime))
 }
 
 func isCommit(request *ringpb.RelayRequest) bool {
@@ -208,6 +241,7 @@ func (s *Service) HandleBatch(_ context.Context, batch *ringpb.RelayBatch) (*rin
 	if membership := s.member.GetMembership(); batch.ClusterId != membership.ClusterId || membership.FindByID(batch.SenderId) == nil {
 		return nil, errkind.Invalid.Errorf("the batch is from member %d of ring %x, expected a member of ring %x", batch.SenderId, batch.ClusterId, membership.ClusterId)
 	}
+	s.resultCount.Add(uint64(len(batch.Results)))
 	for _, result := range batch.Results {
 		s.deliverResult(result)
 	}

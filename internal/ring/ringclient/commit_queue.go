@@ -41,7 +41,7 @@ type commitQueue struct {
 
 	mutex                        sync.Mutex
 	activeCount                  int
-	lastSendTime                 time.Time
+	lastSendTime, silenceStart   time.Time
 	latencies                    [latencyCount]time.Duration // the newest first
 	queue                        []*pendingCommit
 	groupDueTime                 time.Time // unless it is zero, queue has members of a group, which are not paced
@@ -74,7 +74,7 @@ func (q *commitQueue) getPacingDelayLocked() time.Duration {
 	}
 	interval := q.getIntervalLocked()
 	if q.activeCount >= unpacedBatchCount {
-		interval = max(interval, time.Duration(q.activeCount)*max(batchInterval, min(slices.Min(q.latencies[:]), maxLatency)/latencyDivisor))
+		interval = max(interval, time.Duration(q.activeCount)*max(batchInterval, q.getLatencyLocked()/latencyDivisor))
 	}
 	return interval - time.Since(q.lastSendTime)
 }
@@ -83,7 +83,7 @@ func (q *commitQueue) tryActivateLocked() bool {
 	if len(q.queue) > 0 || q.getPacingDelayLocked() > 0 {
 		return false
 	}
-	q.activeCount, q.lastSendTime = q.activeCount+1, time.Now()
+	q.activateLocked()
 	return true
 }
 
@@ -117,7 +117,19 @@ func (q *commitQueue) enqueueIfBusy(pending *pendingCommit) bool {
 	return true
 }
 
+// getLatencyLocked is at least the time for which the batches in flight have had no result.
+func (q *commitQueue) getLatencyLocked() time.Duration {
+	return min(max(slices.Min(q.latencies[:]), q.lastSendTime.Sub(q.silenceStart)), maxLatency)
+}
+
+func (q *commitQueue) activateLocked() {
+	if q.activeCount, q.lastSendTime = q.activeCount+1, time.Now(); q.activeCount == 1 {
+		q.silenceStart = q.lastSendTime
+	}
+}
+
 func (q *commitQueue) recordLatencyLocked(latency time.Duration) {
+	q.silenceStart = time.Now()
 	copy(q.latencies[1:], q.latencies[:])
 	q.latencies[0] = latency
 }
@@ -164,7 +176,7 @@ func (q *commitQueue) setPacingTimerLocked(delay time.Duration) {
 }
 
 func (q *commitQueue) startBatchLocked(commits []*pendingCommit) {
-	q.activeCount, q.lastSendTime = q.activeCount+1, time.Now()
+	q.activateLocked()
 	go func() {
 		goroutine.GrowStack()
 		q.sendBatch(commits)

@@ -1,0 +1,1 @@
+# The ring above its capacity
