@@ -51,7 +51,7 @@ func getResidentFraction(t *testing.T, path string) float64 {
 }
 
 func TestLargeBatchesBypassThePageCache(t *testing.T) {
-	config := Config{Directory: getDirectDirectory(t)}
+	config := Config{FS: emptyDisk{vfs.Default}, Directory: getDirectDirectory(t)}
 	cache, err := Open(config)
 	require.NoError(t, err)
 	// Small and large batches alternate, and none starts or ends at a page boundary.
@@ -91,7 +91,7 @@ func TestDirectWritesPauseWhenTheQueueGrows(t *testing.T) {
 
 func TestLargeBlocksForPeersBypassThePageCache(t *testing.T) {
 	const blockSize = 200_004 // Few blocks start or end at a page boundary.
-	cache, err := Open(Config{Directory: getDirectDirectory(t), MemoryBytes: 1})
+	cache, err := Open(Config{FS: emptyDisk{vfs.Default}, Directory: getDirectDirectory(t), MemoryBytes: 1})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, cache.Close()) }()
 	hashes := putBlocks(cache, 0, 16, blockSize)

@@ -33,6 +33,13 @@ func (d *sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: uint64(d.freeBytes.Load() - getDirectorySize(d.t, d.FS))}, nil
 }
 
+// emptyDisk reports 1 TiB of free space, whatever the machine has.
+type emptyDisk struct{ vfs.FS }
+
+func (emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+}
+
 func warmBlocks(t *testing.T, cache *Cache, serials []int) error {
 	return cache.Warm(t.Context(), func(put func(id.Hash, blockslice.Slice) blockslice.Slice) {
 		for _, serial := range serials {
@@ -69,7 +76,7 @@ func TestDiskTierRecoversFromTheRemovalOfItsDirectory(t *testing.T) {
 		"put":  func(t *testing.T, cache *Cache, serials []int) { readFrame(t, cache, serials) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			config, serials := Config{Directory: filepath.Join(t.TempDir(), "cache"), MemoryBytes: 1}, listSerials(0, 10)
+			config, serials := Config{FS: emptyDisk{vfs.Default}, Directory: filepath.Join(t.TempDir(), "cache"), MemoryBytes: 1}, listSerials(0, 10)
 			cache, err := Open(config)
 			require.NoError(t, err)
 			readFrame(t, cache, serials)
@@ -89,7 +96,7 @@ func TestDiskTierRecoversFromTheRemovalOfItsDirectory(t *testing.T) {
 
 func TestWarmReportsThatItCannotWrite(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cache")
-	cache, err := Open(Config{Directory: directory})
+	cache, err := Open(Config{FS: emptyDisk{vfs.Default}, Directory: directory})
 	require.NoError(t, err)
 	defer cache.Close()
 	require.NoError(t, warmBlocks(t, cache, []int{1}))
