@@ -35,6 +35,10 @@ func (r *Report) FindProblems() []Problem {
 		problems.add(Warning, "Set `address` in its configuration to one that leads to it, and restart it.",
 			"%s does not answer at its own address, so other peers may not reach its copies: %s.", r.Node, r.OwnAddressError)
 	}
+	if r.MountPredatesACLs {
+		problems.add(Warning, "Stop and start the peer. A reload keeps the mount.",
+			"The mount of %s is older than the cluster's use of ACLs, and refuses every file that has one.", r.Node)
+	}
 	if r.HasLastGCFailed {
 		problems.add(Warning, "`pumalo gc --last` shows the cause, and `pumalo gc` tries again.",
 			"The last garbage collection cycle failed, so expired versions still use space.")

@@ -19,6 +19,8 @@ type Report struct {
 
 	HasLastGCFailed bool   `json:"last_gc_failed"`
 	OwnAddressError string `json:"own_address_error,omitempty"` // why the reporting peer does not reach itself
+	// MountPredatesACLs is set if the cluster has enabled ACLs, and the mount of the reporting peer has not negotiated them.
+	MountPredatesACLs bool `json:"mount_predates_acls,omitempty"`
 
 	// LastBackupTime is that of the newest complete backup of the whole tree. It is zero if there is none, or unless AreBackupsKnown.
 	LastBackupTime  time.Time `json:"last_backup_time,omitzero"`

@@ -81,6 +81,9 @@ func Mount(config treefs.Config, liveConfig LiveConfig) (server *Server, err err
 	return &Server{fs}, err
 }
 
+// EnforcesACLs reports whether the mount has negotiated ACLs. Otherwise it refuses the files that have one.
+func (s *Server) EnforcesACLs() bool { return s.fs.Kernel.EnforcesACLs() }
+
 // Close keeps the unsaved writes, and makes every later call fail with ENOTCONN. The mount stays in place, so that its
 // mount point does not become an empty directory; ReleaseMountPoint removes it.
 func (s *Server) Close() error {

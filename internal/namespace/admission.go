@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -49,6 +50,11 @@ func (c *Change) admit(ctx context.Context, effects ...effect) error {
 	}
 	described := make([]policy.Effect, len(effects))
 	for index, e := range effects {
+		if e.after != nil && acl.HasAny(e.after) && (!e.before.Exists() || !acl.HasAny(e.before.Root)) {
+			if err := c.namespace.ACLs.RequireEnabled(ctx); err != nil {
+				return err
+			}
+		}
 		described[index] = policy.Effect{
 			UID: c.credentials.UID, User: c.author.User, Before: e.before, After: e.after, Directory: c.directory, IsRestore: c.isRestore,
 			From: policy.Entry{Directory: e.from.Parent.Identity, Name: e.from.Name}, To: policy.Entry{Directory: e.to.Parent.Identity, Name: e.to.Name},

@@ -57,7 +57,7 @@ func ListXattrs(credentials *Credentials, root *version.Root) (names []string) {
 	return names
 }
 
-// SetXattr returns the edit that sets an extended attribute. For an ACL, the caller checks Namespace.ACLs.
+// SetXattr returns the edit that sets an extended attribute.
 func SetXattr(name string, value []byte, mode XattrMode) AttributeEdit {
 	if acl.IsName(name) {
 		return setACL(name, value)

@@ -64,13 +64,16 @@ func ReleaseMountPoints(config *Config) error {
 	return err
 }
 
-// aclSettingTimeout is how long a start waits for the ring before it mounts without ACLs.
-const aclSettingTimeout = 5 * time.Second
+// aclSettingTimeout is how long a start waits for a ring that has a leader, before it mounts without ACLs.
+const aclSettingTimeout = 10 * time.Second
 
-// readACLSetting precedes the mounts of a start, because the kernel negotiates ACLs only once.
+// readACLSetting precedes the mounts of a start, because the kernel negotiates ACLs only once. It does not wait through an outage.
 func (p *peer) readACLSetting() {
 	ctx, cancel := context.WithTimeout(p.lifetime, aclSettingTimeout)
 	defer cancel()
+	if p.namespace.ACLs.IsKnownEnabled() || !p.ring.KnowsLeader() && describeRing(ctx, p.ring).Leader == "" {
+		return
+	}
 	if _, err := p.namespace.ACLs.ReadEnabled(ctx); err != nil {
 		p.logger.Info("mounting without ACLs, because the ring has not said whether they are enabled", "error", err)
 	}

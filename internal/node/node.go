@@ -64,9 +64,10 @@ type process struct {
 	ring        *ringclient.Client
 
 	// These are nil in a ring member. keeper and mounted are set as the peer opens its mounts.
-	succession *succession
-	keeper     *keeper.Client
-	mounted    *mount.Server
+	succession          *succession
+	keeper              *keeper.Client
+	mounted             *mount.Server
+	hasMountWithoutACLs atomic.Bool
 	// isHandedOver is set once the next program of this process is to go on with the mounts.
 	isHandedOver atomic.Bool
 

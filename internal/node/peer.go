@@ -269,6 +269,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 			return err
 		}
 	}
+	p.hasMountWithoutACLs.Store(!p.mounted.EnforcesACLs())
 	// A mount that has refused calls must not be resumed, even if this process is killed during its stop.
 	p.addFinalCleanup(func() error { return errors.Join(p.keeper.Stop(), p.mounted.Close()) })
 	return nil

@@ -42,6 +42,9 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			lastCycle, _ := p.collector.GetLastReport(ctx)
 			report.HasLastGCFailed = lastCycle.GetError() != ""
 			service.DescribeBackups(ctx, p.ring, p.getClusterID(), report)
+			if p.hasMountWithoutACLs.Load() {
+				report.MountPredatesACLs, _ = p.namespace.ACLs.ReadEnabled(ctx)
+			}
 		}
 	})
 	queries.Go(func() {

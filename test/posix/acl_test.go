@@ -34,9 +34,12 @@ func enableACLs(t *testing.T, cluster *testcluster.Cluster) {
 
 func TestACLs(t *testing.T) {
 	testenv.RequireRoot(t)
-	testenv.RequirePrograms(t, "setfacl", "getfacl")
+	testenv.RequirePrograms(t, "setfacl", "getfacl", "rsync", "tar", "setpriv")
 	cluster, whole := startCluster(t, testcluster.Options{})
+	// The random operations come from one process on both mounts, whose opens for writing would otherwise be refused as stale.
+	whole.MustRun(`pumalo save-rules add --descriptor-only '[a-d]'`)
 	checkMountsThatPredateACLs(t, cluster, whole)
+	checkRootACL(whole)
 	subtests := testenv.NewSubtestGroup(t)
 	defer subtests.Wait()
 	for name, run := range map[string]func(*testing.T, testshell.Case){
@@ -44,6 +47,7 @@ func TestACLs(t *testing.T) {
 		"a show":                      checkShowAccess,
 		"lost access closes the past": checkLostACLAccess,
 		"lost access reaches a task":  checkLostACLAccessInTask,
+		"a busy directory":            checkACLOfBusyDirectory,
 		"copies keep ACLs":            checkCopiedACLs,
 		"restores keep ACLs":          checkRestoredACLs,
 		"new files inherit":           checkInheritedACLs,
@@ -65,6 +69,8 @@ func checkMountsThatPredateACLs(t *testing.T, cluster *testcluster.Cluster, c te
 	c.AssertFailure(`mkdir -m 777 $A/early; echo text >$A/early/file; setfacl -m u:61002:r $A/early/file`, 1, "not supported")
 	enableACLs(t, cluster)
 	cluster.Restart("peer1")
+	require.Contains(t, cluster.Run("peer2", "status").Stdout, "older than the cluster's use of ACLs")
+	require.NotContains(t, cluster.Run("peer1", "status").Stdout, "ACLs")
 	c.AssertFailure(`setfacl -m u:61002:r $B/early/file`, 1, "not supported")
 	reloadSecond := `pumalo peer reload --config ` + cluster.GetNode("peer2").ConfigPath + ` >&2; `
 	vendor := c.WithUser(vendorUID)
@@ -83,6 +89,42 @@ func checkMountsThatPredateACLs(t *testing.T, cluster *testcluster.Cluster, c te
 	cluster.Restart("peer2")
 	c.AssertOutput(reloadSecond+`getfacl -cn $B/early/file | grep 61002`, "user:61002:---")
 	vendor.AssertFailure(`cat $B/early/file`, 1, "Permission denied")
+}
+
+// checkRootACL covers the one directory whose ACL the kernel never caches.
+func checkRootACL(c testshell.Case) {
+	const read = `ls $B/early`
+	vendor := c.WithUser(vendorUID)
+	vendor.MustRun(read)
+	c.MustRun(`setfacl -m u:61002:- $A`)
+	vendor.AssertFailure(read+` || exit 1`, 1, "Permission denied")
+	c.WithUser(viewerUID).MustRun(read)
+	c.MustRun(`setfacl -b $A`)
+	vendor.MustRun(read)
+}
+
+// checkACLOfBusyDirectory changes only a named entry, while both peers add files and the directory is leased in parts.
+func checkACLOfBusyDirectory(t *testing.T, c testshell.Case) {
+	c.MustRun(createShow)
+	runPython(t, c, `
+import itertools, threading
+is_done = False
+def create_files(mount):
+    for index in itertools.count():
+        if is_done: return
+        write_file(f"{mount}/show/sq010/{mount == A}-{index}", b"frame")
+writers = [threading.Thread(target=create_files, args=[mount]) for mount in (A, B)]
+for writer in writers: writer.start()
+try:
+    for permissions in ["rx", "-"] * 4:
+        subprocess.run(["setfacl", "-n", "-m", "u:61002:" + permissions, A + "/show/sq010"], check=True)
+        for _ in range(5):
+            result = subprocess.run(["cat", B + "/show/sq010/scene"], user=61002, group=61002, extra_groups=[], capture_output=True)
+            assert (result.returncode == 0) == (permissions == "rx"), (permissions, result)
+finally:
+    is_done = True
+    for writer in writers: writer.join()`)
+	c.AssertOutput(`echo $B/show/sq010/* | xargs getfacl -cnp | grep -c ^user:61002:r-x`, c.MustRun(`ls $A/show/sq010 | wc -l`))
 }
 
 func checkShowAccess(t *testing.T, c testshell.Case) {
@@ -149,7 +191,9 @@ func checkCopiedACLs(_ *testing.T, c testshell.Case) {
 		mkdir $B/untarred; tar --acls -C $A/show -c . | tar --acls -C $B/untarred -x
 		for copy in $LOCAL/{exported,copied} $B/{imported,published,cloned,copied}; do list_acls $copy | diff $LOCAL/expected - || { echo $copy; exit 1; }; done
 		mkdir $LOCAL/untarred; tar --acls -C $LOCAL/copied -c . | tar --acls -C $LOCAL/untarred -x; diff <(list_acls $LOCAL/untarred) <(list_acls $B/untarred)
-		if command -v rsync; then rsync -aAH $LOCAL/copied/ $A/synced; list_acls $B/synced | diff $LOCAL/expected -; fi`)
+		rsync -aAH $LOCAL/copied/ $A/synced; list_acls $B/synced | diff $LOCAL/expected -
+		pumalo backup create $LOCAL/backup --path $A/show --key-file $LOCAL/key; pumalo backup restore $LOCAL/backup $A/restored --key-file $LOCAL/key
+		list_acls $B/restored | diff $LOCAL/expected -`)
 }
 
 func checkRestoredACLs(_ *testing.T, c testshell.Case) {
