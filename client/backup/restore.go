@@ -122,7 +122,7 @@ func (r *restorer) restoreLocked(ctx context.Context, store *repository.Reposito
 		err = r.restoreTrees(ctx, chains, opened.SnapshotNames)
 	}
 	if err != nil {
-		return fmt.Errorf("the restore of backup %s to %q is unfinished, and the same command resumes it: %w", r.manifest.Id, r.result.Path, err)
+		return errkind.MarkPartial(err, fmt.Sprintf("the restore of backup %s to %q is unfinished, and the same command resumes it", r.manifest.Id, r.result.Path))
 	}
 	if r.damage.countFiles() == 0 {
 		return nil

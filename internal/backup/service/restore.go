@@ -228,7 +228,7 @@ func (s *Service) FinishTree(ctx context.Context, caller *namespace.Credentials,
 	response := &backuppb.FinishTreeResponse{}
 	if request.Snapshot != nil {
 		err = s.createSnapshot(ctx, opened, template, request.Snapshot)
-		if kind := errkind.Of(err); kind == errkind.Exists || kind == errkind.TooLarge {
+		if kind := errkind.Of(err); kind == errkind.Exists || kind == errkind.TooLarge || kind == errkind.Invalid {
 			response.SnapshotRefusal, err = err.Error(), nil
 		}
 		return response, err
@@ -245,7 +245,7 @@ func (s *Service) removeDisplaced(ctx context.Context, opened session) (err erro
 	for isComplete := false; err == nil && !isComplete; {
 		stepContext, cancel := context.WithTimeout(ctx, namespace.DefaultTimeout)
 		_, isComplete, err = bulk.RemoveSubtree(stepContext, s.Namespace, newRestoreCredentials(),
-			namespace.Entry{Directory: opened.top, Name: displacedName}, opened.getDisplacedIdentity())
+			namespace.Entry{Directory: opened.top, Name: opened.getDisplacedName()}, opened.getDisplacedIdentity())
 		cancel()
 	}
 	if errkind.Of(err) == errkind.NotFound {

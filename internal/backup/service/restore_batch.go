@@ -15,11 +15,14 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// displacedName is a directory at the top of a restore. It has, named by their identities, the entries that the next tree lacks or
-// has elsewhere. So a moved file keeps its identity, whatever the order of the batches.
-const displacedName = bulk.StagingPrefix + "restore"
+// getDisplacedIdentity returns that of a directory at the top of a restore. It has, named by their identities, the entries that the next
+// tree lacks or has elsewhere. So a moved file keeps its identity, whatever the order of the batches.
+func (s session) getDisplacedIdentity() id.Identity { return s.MapIdentity(nil) }
 
-func (s session) getDisplacedIdentity() id.Identity { return s.MapIdentity([]byte(displacedName)) }
+// getDisplacedName returns a name that no user can have given to a file of the backup.
+func (s session) getDisplacedName() string {
+	return bulk.StagingPrefix + s.getDisplacedIdentity().String()
+}
 
 // ReadRoots returns the current root block of each identity.
 func (s *Service) ReadRoots(ctx context.Context, request *backuppb.ByteStrings) (*backuppb.ByteStrings, error) {
@@ -225,7 +228,7 @@ func (d *batchDraft) displaceEntry(ctx context.Context, source namespace.Locatio
 	} else if err := checkUnedited(source.Node); err != nil {
 		return err
 	}
-	displaced, err := d.lookupEntry(ctx, d.top, displacedName)
+	displaced, err := d.lookupEntry(ctx, d.top, d.getDisplacedName())
 	if err == nil && !displaced.Node.Exists() {
 		_, err = d.change.Create(ctx, displaced, &version.Root{Identity: d.getDisplacedIdentity(), Kind: version.KindDirectory},
 			copyAttributes(&version.Root{Mode: closedMode, AccessTime: d.change.GetTime(), ModifyTime: d.change.GetTime()}))
