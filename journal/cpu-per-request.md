@@ -73,7 +73,7 @@ and partly used huge pages would add to the memory of an idle one.
 
 | | Measurement | Option |
 |---|---|---|
-| New memory | The heap grows to 0.8 GB during the first crowd, and the page cache by the shot | A smaller memory tier would save a part of that once, and cost disk reads for every neighbor |
+| New memory | The heap grows to 0.8 GB during the first crowd, and the page cache by the shot | [Since built](block-buffers.md): delivered blocks leave the memory tier early |
 | Nine requests for each file | Receiving and answering them is 40% of the peer's time before any handler runs | Only a task view avoids them. Each missing name is new, so negative entries would not help, and FLUSH ends record locks |
 | Merging slices | 18% of the bytes that were allocated, and 2% of the time | A list of slices for each block. Every reader of the cache expects one |
 | Handlers | No part exceeds 3% | |
