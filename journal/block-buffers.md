@@ -61,6 +61,8 @@ With these and [fewer wake-ups](wake-ups.md), a lone cold read of 1,280 MiB on 1
 ## Costs
 
 - A second read that the page cache does not answer comes from the disk cache once, and is hashed again. That is a read after the kernel has dropped the pages, or by a task view, of a file that the live mount has read.
+- At first a warm task's profile made the peer read delivered blocks ahead from the disk, which the kernel then never requested: 50, 33 and 32 MiB in three repeated loads of 450 MiB. The cache now remembers which blocks
+  it has delivered, and reads none of those ahead. Reads of 16 of them show that the kernel drops pages, and clear that record. When one read sufficed, it was cleared in the third load.
 - In the wide setting each reader served 60-120 of about 800 blocks from its disk cache.
 
 ## Not built
@@ -71,7 +73,7 @@ With these and [fewer wake-ups](wake-ups.md), a lone cold read of 1,280 MiB on 1
 | Epochs instead of counts | One stalled read would stop all reuse |
 | Writing the disk cache from the blocks' own buffers | `O_DIRECT` needs aligned lengths and offsets, and segments are packed. The copy is 1.1% of the real profile |
 | A record layer of our own below TLS's handshake, or responses as lists of buffers | The four copies that they save are about 4.5% of that profile, and a part of it would only move into the cipher |
-| Dropping the kernel's pages behind a reader | The task pays about 3 of its 4 CPU seconds for their first touch, but a workstation with spare memory would lose its warm reads |
+| Dropping the kernel's pages behind a reader | The task pays [about half](cpu-per-request.md#huge-pages-for-the-heap-not-kept) of its 4 CPU seconds for their first touch, but a workstation with spare memory would lose its warm reads |
 
 ## Wrong guess
 

@@ -24,8 +24,8 @@ Together that is about 6%, and neither step alone is above the noise. These read
 
 ## Wrong guess
 
-That the hand-offs were most of the scheduler's time. Of a reader's 10,700 thread wake-ups after these changes, 6,000 come from the network poller itself: the thread that leaves `epoll_wait` with a goroutine wakes another
-to take its place. With `GOMAXPROCS=2` there were no fewer context switches.
+That the hand-offs were most of the scheduler's time. Of a reader's 10,700 thread wake-ups after these changes, 6,000 come from the scheduler itself: a thread that finds a goroutine, mostly in `epoll_wait`, wakes another
+to look for more. With `GOMAXPROCS=2` there were no fewer context switches.
 
 ## What stands in the way
 

@@ -86,3 +86,16 @@ func TestEvictedBlockIsValidUntilItsScopeIsClosed(t *testing.T) {
 	scope.Close()
 	require.False(t, buffers[0].Retain())
 }
+
+func TestDeliveredBlocksCountAsInThePageCacheUntilSeveralAreReadAgain(t *testing.T) {
+	cache := openCache(t, vfs.NewMem(), streamMemoryBytes, 1<<30)
+	unread, _ := putPooledBlock(cache, 1000, largeSize)
+	hashes, _ := streamBlocks(cache, 0, 20)
+	require.False(t, cache.IsInPageCache(unread))
+	for _, hash := range hashes[1 : 1+maxRereadCount] {
+		cache.RecordMemoryMiss(unread)
+		require.True(t, cache.IsInPageCache(hashes[0]))
+		cache.RecordMemoryMiss(hash)
+	}
+	require.False(t, cache.IsInPageCache(hashes[0]))
+}

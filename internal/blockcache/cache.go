@@ -40,6 +40,7 @@ type Config struct {
 type Cache struct {
 	memory           memoryTier
 	disk             *diskTier
+	delivered        deliveredSet
 	diskHits, misses prometheus.Counter
 
 	// clearCount keeps a disk read that began before a Clear out of the memory tier.
@@ -195,18 +196,6 @@ func compactBlock(content blockslice.Slice, scope *blockbuffer.Scope) blockslice
 		data, buffer := scope.Allocate(size)
 		copy(data, content.Data)
 		return blockslice.NewWhole(data).InBuffer(buffer)
-	}
-}
-
-// MarkDelivered records that the kernel's page cache now has the leaves of request. Once it has all of a large block that is
-// also on the local disk, the block stays in memory only briefly. isStored tells whether the block store has it.
-func (c *Cache) MarkDelivered(request blockslice.Request, isStored func(id.Hash) bool) {
-	if request.BlockSize <= smallBlockLimit {
-		return
-	}
-	if entry := c.memory.peek(request.Hash); entry != nil && entry.addDeliveredLeaves(request.Leaves) &&
-		(c.disk.contains(request.Hash) || isStored(request.Hash)) {
-		c.memory.moveToDelivered(entry)
 	}
 }
 

@@ -190,6 +190,7 @@ func (c *Client) startRead(request blockslice.Request, scope *blockbuffer.Scope)
 	if read.scope = scope; isAnswered {
 		c.metrics.memoryReadBytes.Add(float64(cmp.Or(request.CountBytes(), len(read.cached.Data))))
 	} else {
+		c.Cache.RecordMemoryMiss(request.Hash)
 		read.loads = c.loads.joinLoadsAsReader(remainder, scope)
 	}
 	return read

@@ -39,7 +39,7 @@ func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) (isLo
 			for _, l := range c.loads.joinLoads(remainder) {
 				predictions = append(predictions, prediction{l, swarm.PredictNeed(distance), !l.isClaimed.Swap(true)})
 			}
-		} else if distance <= maxDiskReadaheadBytes {
+		} else if distance <= maxDiskReadaheadBytes && !c.Cache.IsInPageCache(request.Hash) {
 			local = append(local, claimLoads(c.loads.joinLoads(remainder))...)
 		}
 	}
