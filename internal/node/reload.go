@@ -157,6 +157,9 @@ func (p *peer) reload(requester *net.UnixConn) {
 		err = p.handOverMounts(p.lifetime)
 	}
 	if err == nil {
+		if err := p.blocks.SaveLocations(); err != nil {
+			p.logger.Warn("cannot save the bucket locations, so the next process looks them up", "error", err)
+		}
 		p.abort(errReloading)
 		return
 	}

@@ -75,6 +75,9 @@ type Service struct {
 	maintainer *repair.Maintainer
 	reporter   *clusterstatus.Reporter
 
+	// hasRestoredLocations is set if the previous process has passed on a member of every bucket.
+	hasRestoredLocations bool
+
 	archive          atomic.Pointer[Archive]
 	fence            purgefence.Fence
 	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
@@ -107,6 +110,7 @@ func New(config Config) (s *Service, err error) {
 		}
 	}
 	s.directory = alwayson.NewDirectory(config.Overlay, s.peers)
+	s.hasRestoredLocations = s.restoreLocations()
 	s.tracker = alwayson.NewTracker(alwayson.Config{
 		Setting: config.AlwaysOn, Self: s.peers.Self, Overlay: config.Overlay, FS: config.FS, Path: config.FS.PathJoin(config.Directory, "uptime"), Logger: config.Logger,
 	})
@@ -158,7 +162,7 @@ func (s *Service) Start(ctx context.Context) error {
 	s.loops.Go(func() {
 		s.locator.RunRefreshLoop(s.lifetime, s.placer.LoadLocations, refreshDirectory, s.config.Logger)
 	})
-	if s.config.PreloadLocations {
+	if s.config.PreloadLocations && !s.hasRestoredLocations {
 		s.loops.Go(s.placer.PreloadLocations)
 	}
 	if s.config.Overlay.IsLeaf() {

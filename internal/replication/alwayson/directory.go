@@ -55,6 +55,9 @@ func (d *Directory) Refresh(ctx context.Context, maxAge time.Duration) {
 	d.listing.Store(&listing{listed, time.Now()})
 }
 
+// Restore installs the list of an earlier process, which the next Refresh replaces.
+func (d *Directory) Restore(listed []*peers.Peer) { d.listing.Store(&listing{peers: listed}) }
+
 // ListPeers returns an immutable list, and makes no call.
 func (d *Directory) ListPeers() []*peers.Peer { return d.listing.Load().peers }
 

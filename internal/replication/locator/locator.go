@@ -85,6 +85,9 @@ func (l *Locator) GetLocations(b bucket.Number) []Location {
 	return nil
 }
 
+// Restore caches locations that GetLocations has returned in an earlier process.
+func (l *Locator) Restore(b bucket.Number, locations []Location) { l.buckets[b].Store(&locations) }
+
 // IsVacant reports whether the cached locations of b include no member.
 func (l *Locator) IsVacant(b bucket.Number) bool { return CountMembers(l.GetLocations(b)) == 0 }
 
