@@ -47,3 +47,35 @@ With all of them, one run at a load average of 250 still had 3,870 missed lookup
 
 - Credit for each used root, or charges that lapse. A task that reads every second file would then waste as much as it reads.
 - A task for each thread. Threads of a pool take turns at one load.
+
+## A second trace
+
+Both versions logged each FUSE request's handler, on a machine with a load average of 50-90. Each cell is the mean for one of 100 loads, in two runs of the older builds and one of the last. A slow request took over 0.25 ms, which
+includes about ten preemptions.
+
+| For each load | 62e90e5 | d4a30f0, with the new spinning | With the changes below |
+|---|---|---|---|
+| Slow lookups of files | 9, 11 | 31, 25 | 18 |
+| Slow READs | 12, 11 | 20, 19 | 13 |
+| Median lookup; open, µs | 20-21; 34-36 | 26-27; 45 | 22; 40 |
+
+The last column also has fewer locks in the mount, which explains its last row, and the directory prefetch that was then removed.
+
+| Cause | Change |
+|---|---|
+| One trace held many loads. It had at most four sessions, and shared the later loads as the first one's profile, whose waste filled the budget | [Bursts](peak-cpu.md#profiles-of-a-process-that-also-saves) |
+| After a load behind a profile, the walk rested for the first eight files of the next | A gap of 250 ms ends that |
+| A peer's own directories needed four files each | One is enough in a small directory, during a load. Missed lookups of written files fell from 546 to 364, the saves' own included |
+
+**A gap remains.** With both versions running at once, just-published loads took 280 ms against 252, in one run. They wait for 3.5 tiles of files up to 1 MiB, which 62e90e5 fetched at up to four times the bytes read, and for the first file of each asset.
+
+**Not kept: a missed directory brings its subdirectories**, up to 16 and 4 below each. It should have saved the waits along a shot's search paths. Missed directories stayed at 884 against 886, partly because a predicted directory
+started no prefetch of its own. And entering the shots' parent leased the directories of other shots, which the tests forbid.
+
+**The next frame through `pumalo run`** seemed 7 ms slower in the benchmark, whose task is the `pumalo` program itself. Its load of a local copy was 5 ms slower too, in one run. With `cat` as the task there is almost no difference:
+
+| Medians of 21-29 alternating runs, ms | 62e90e5 | d4a30f0 | Now |
+|---|---|---|---|
+| `true` | 11.9 | 11.7 | 12.5 |
+| `cat` of 300 files | 21.4 | 20.9 | 21.9 |
+| The same after saves of eight of them | 22.0 | 23.2 | 26.0 |
