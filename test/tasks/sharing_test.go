@@ -58,14 +58,12 @@ func TestLostPermissionReachesEveryTaskThatSharesAFile(t *testing.T) {
 // The first task's tree gave others no access to the directory, so they lose none by the last chmod. The second task's did.
 func TestFileIsNotSharedBelowDirectoriesWithOtherPermissions(t *testing.T) {
 	_, root := startCluster(t)
-	root.MustRun(fmt.Sprintf(`mkdir -m 700 $A/shot; echo scene >$A/shot/scene; chown %d $A/shot; mkdir -m 777 $A/shot/out`, testshell.OrdinaryUID))
-	user := root.WithUser(testshell.OrdinaryUID)
-	first := startTask(t, user, ``)
-	first.assertOutput(`cat $A/shot/scene`, "scene")
-	root.MustRun(`chown 0 $B/shot; chmod 755 $B/shot`)
-	second := startTask(t, user, `--write $A/shot/out`) // The entry of shot must stay, since it leads to a mount.
+	root.MustRun(`mkdir -m 750 $A/shot; chgrp 61100 $A/shot; echo scene >$A/shot/scene; mkdir -m 777 $A/shot/out`)
+	startTask(t, root.WithUser(testshell.OrdinaryUID, 61100), ``).assertOutput(`cat $A/shot/scene`, "scene")
+	root.MustRun(`chmod 755 $B/shot`)
+	second := startTask(t, root.WithUser(testshell.OrdinaryUID), `--write $A/shot/out`) // The entry of shot must stay, since it leads to a mount.
 	second.assertOutput(`cat $A/shot/scene`, "scene")
-	root.MustRun(fmt.Sprintf(`chown %d $B/shot; chmod 700 $B/shot`, testshell.OrdinaryUID+1))
+	root.MustRun(`chmod 750 $B/shot`)
 	waitForDenial(t, second, `$A/shot/scene`)
 }
 
