@@ -1,4 +1,96 @@
 # Many callers on one mount
 
-Warm files on 32 threads reached 23,100 a second on the idle machine, against 56,600 on `pumalo bench fuse-limit`. The handlers' CPU time
-for each file rose from 69 µs on one thread to 194 µs on 32, and a mutex profile had eight global locks with similar shares.
+All runs are from one 32-core virtual machine with Linux 7.3. It was idle only for the first table. Afterwards its load average was 50 to 160, so CPU times are
+firmer than rates, and each series alternates the versions in one peer, by `peer reload`.
+
+## Throughput
+
+Each thread makes three failed lookups, a `stat`, an open, a read and a close on one of 2,000 warm files. That is eight requests, and seven on
+`pumalo bench fuse-limit`, which needs no FLUSH. So the mount can reach at most seven eighths of that rate.
+
+| d4a30f0, idle machine | 1 thread | 4 | 8 | 32 |
+|---|---|---|---|---|
+| `fuse-limit`: files a second; user µs for each | 8,300; 18 | 20,700; 19 | 37,800; 21 | 56,500; 21 |
+| The mount | 5,200; 69 | 12,900; 85 | 18,900; 113 | 23,100; 194 |
+
+A file took about 100 global locks. A mutex profile had no single culprit: the lease cache 20%, the inode table 25%, `openfile.Table` 25%, the running clock 5%
+and the profile recorder 4%. That is why [sharding two tables](render-node.md#locks) had gained nothing. A `sync.Mutex` spins only while its processor's run queue
+is empty. A reader that wakes a waiter has it in that queue, and never yields, because its system calls are raw. So it parks at its next contended lock, and wakes cost 20 µs here.
+
+| 32 threads | Files a second | User µs for each |
+|---|---|---|
+| d4a30f0, first series | 11,600, 18,800, 14,700 | 139, 151, 150 |
+| Seven mutexes spin for 20 µs, and nothing else | 22,900, 22,600, 13,000 | 150, 154, 141 |
+| `fuse-limit`, just afterwards | 27,200 | 20 |
+| d4a30f0, second series | 16,500, 12,300 | 163, 139 |
+| Spinning, and the changes below | 26,300, 22,600 | 95, 101 |
+| `fuse-limit`, just afterwards | 36,400 | 20 |
+
+The other changes were built together. Each share is that of the code which it replaced, in a profile of the peer with one caller.
+
+| Change | Share of the CPU time | Locks saved for each file |
+|---|---|---|
+| LOOKUP, GETATTR, OPEN, FLUSH and RELEASE bypass `fuse.ProtocolServer`, with its two allocations and its table of requests | 4% | 16 |
+| A directory's path is cached, and one shared flag invalidates all paths | 0.5% | 6 |
+| Pending replies, permission changes and pauses are read from atomics | 1% | 15 |
+| A thread's last lookup is replaced in place. Each `Set` of the cache had started a goroutine, and so woken a thread | 1%, and part of the scheduler's 3% | 2 |
+| The boot clock is a raw system call, outside the lease cache's mutex | Part of 2% | |
+| A request finds its thread's credentials once, and a pooled snapshot keeps its slices | 2% | |
+
+With the peer and four callers on the same two cores, where no mutex spins, the peer's CPU time for a file fell from 177, 174 and 181 µs to 142, 149 and 125. Of the rest, 59% is system
+calls, mostly the two context switches of a request. `Journal.Save` was 0.6-1% of the peer's CPU time, so the keeper's journal is well within its 5%.
+
+Reading `/proc/PID/statm` with four system calls instead of `os.ReadFile` took 8.4-9.7 µs against 14.5-17.6. Such reads were 2% of a peer's CPU time under saves and loads.
+
+| Not built | Reason |
+|---|---|
+| `sync.RWMutex` for the tables | Each file also writes them five or more times, and that lock never spins |
+| No FLUSH for a reader | It [ends record locks](bugs/late-release-ends-a-newer-lock.md), and the kernel decides at the open |
+| A short timeout for a file's entry, which saves the open's lookup | Saves, hard links and renames all rely on a lookup in each call |
+| Inline maintenance of the pointer hints | 0.13% of a profile |
+
+## A load beside streaming writers
+
+Eight `dd` processes write 1 GB/s while `find` and `cat` read the 2,000 files. On the idle machine d4a30f0 took 1.01-1.05 s against 0.23-0.31, and 0.41 with the writers on another peer.
+
+The reader that received a WRITE ran its handler, and started a successor. So 1,000 times a second the other caller waited for the copy, of 200 µs, and then for a thread to wake. It also
+lost the reader on its core, which alone doubles a round trip.
+
+| Option | Mean of a failed lookup in µs (23 when quiet) | Verdict |
+|---|---|---|
+| A successor for each WRITE | 68, 79 | Replaced |
+| Three more readers spin while both kinds of requests arrive (the commit "Try readers that spin beside streaming writers") | 70, 78 | It takes three cores, and the caller is no longer followed |
+| The reader hands the WRITE to a new goroutine, and goes on | 47, 49 | Chosen |
+| Receiving with `splice`, which copies nothing | | Not built. A request in a pipe would be lost at a kill |
+
+**A wrong guess: that this could only help.** On saturated cores the load then took 1.7-5.9 s, against 1.3-2.5. The reader now stayed pinned, and the likely cause is its replies in `SCHED_IDLE`, behind the peer's own
+hashing. Eight alternating loads of 800 files in one process took, in ms:
+
+| Variant | Fastest two | Median | Slowest |
+|---|---|---|---|
+| A successor | 277, 285 | 366 | 670 |
+| Offloading | 127, 137 | 322 | 4,187 |
+| Offloading, never in `SCHED_IDLE` | 90, 236 | 375 | 864 |
+| Offloading, without following | 182, 200 | 377 | 1,401 |
+| That, with a second reader | 188, 342 | 561 | 915 |
+
+So a reader avoids that policy while WRITEs are offloaded and no core is idle. The load then took 1.25, 1.03, 1.25 and 1.86 s, against 1.56, 3.48, 2.54 and 1.77 for d4a30f0, and 0.22-0.33 alone.
+One writer made 359-443 MB/s against 358-463 without offloading, and eight 520-537 against 510-588.
+
+On saturated cores, 65-90% of the remaining time is in calls of over 2 ms, in which a thread probably waits for a core: the peer is one scheduling group, whose share its uploads divide. Garbage collection stops the
+peer for 6% of the time, because it allocates 1.5 GB/s. The copies take 19%.
+
+Beside 300 reads that wait for stopped holders, an open, read and close took 89 and 105 µs, against 111 and 85 before and after.
+
+## A directory on the path that changes
+
+A warm load of 1,000 files while another mount changes a directory 100 times a second. Medians in ms, over 5 s each:
+
+| The changes are in | Nowhere | An ancestor | The files' directory |
+|---|---|---|---|
+| d4a30f0, on the nearly idle machine | 264 | 422 | 518 |
+| Now, on the busy one | 270, 288 | 629 | 482 |
+
+Nothing here changed that path. The kernel asks for a busy directory's attributes in each of a file's five walks, so a file takes 13 requests instead of 8, and **1.6 times is the floor of this design**.
+Reading the caller's system call is another 15% of the peer's time. Cached attributes would make a `stat` of that directory stale. Revoking them for each change costs a message to every reader, which
+[partial leases](partial-leases.md) exist to avoid.

@@ -18,6 +18,8 @@ a buffer of that size, and not 1 MiB. The kernel lowers the limit of an unprivil
 
 ## Lookups waited behind bulk writes
 
+[A later design](parallel-requests.md#a-load-beside-streaming-writers) replaced this one.
+
 The only reader ran each WRITE's handler, so a lookup waited for up to one from each writer. A WRITE of 64 KiB or more now starts another reader,
 unless the previous request came from the same thread. **The aim of twice the quiet time is not shown.**
 
@@ -38,7 +40,7 @@ beside 16 callers. Whether the shards pay must be measured on an idle machine.
 
 A failed lookup still takes these global locks, by reading: the inode table's three times (`beginWalkStep`, `GetEntryPath`, `getPermissionChange`), the
 profile recorder's and go-fuse's twice each, and those of `openfile.Table`, the lease cache and the running clock. A path that is read without the lock would be
-wrong during a rename, so it would have to be cached for each directory. go-fuse's could be divided among several `ProtocolServer`s. Neither was built.
+wrong during a rename, so it would have to be cached for each directory. go-fuse's could be divided among several `ProtocolServer`s. Neither was built then; [both now have a solution](parallel-requests.md#throughput).
 
 ## Memory after a walk
 
@@ -57,4 +59,4 @@ Files that were never opened have no pages, and 16,384 are kept. Opened ones hav
 | With it, two runs | 170, 160 | 431, 474 | 467, 503 | 532, 590 | 596, 612 |
 
 The live heap fell from 655 to 267 MB. The inodes have left its largest items, and about 90 MB of the rest are profiles. The RSS still grows,
-and a million files were not measured. Pinned mounts and views prune nothing, because they do not see which inodes the kernel uses.
+and [a million files](memory-budget.md) were measured only later. Pinned mounts and views prune nothing, because they do not see which inodes the kernel uses.
