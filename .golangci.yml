@@ -255,6 +255,7 @@ linters:
           deny: *module
           allow:
             - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/tree

@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -25,6 +26,8 @@ type batchTable struct {
 	// queues has an entry for each directory that has a running batch.
 	queues         map[id.Identity]*directoryQueue
 	contendedUntil map[id.Identity]time.Time
+	// lastContentionEnd is the latest of contendedUntil, or nil. Every lookup reads it, without mu.
+	lastContentionEnd atomic.Pointer[time.Time]
 }
 
 type directoryQueue struct {
@@ -60,6 +63,9 @@ func (t *batchTable) isContended(directory id.Identity) bool {
 }
 
 func (t *batchTable) getContentionTimeLeft(directory id.Identity) time.Duration {
+	if end := t.lastContentionEnd.Load(); end == nil || time.Until(*end) <= 0 {
+		return 0
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if until, isMarked := t.contendedUntil[directory]; isMarked {
@@ -80,6 +86,7 @@ func (t *batchTable) markContended(directory id.Identity) {
 		}
 	}
 	t.contendedUntil[directory] = now.Add(contentionPeriod)
+	t.lastContentionEnd.Store(new(now.Add(contentionPeriod)))
 }
 
 // add queues pending. If no batch of directory is being stored, it returns one of pending alone for the caller to run.

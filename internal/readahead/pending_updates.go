@@ -1,6 +1,6 @@
 package readahead
 
-import "sync"
+import "github.com/pumalo/pumalo/internal/spinmutex"
 
 // maxPendingUpdateCount bounds the updates that wait for a task's lock. Further calls wait themselves.
 const maxPendingUpdateCount = 1024
@@ -8,7 +8,7 @@ const maxPendingUpdateCount = 1024
 // pendingUpdates are the records of calls that found their task's lock held, usually by the planner. A call that needs nothing
 // from the network does not wait for that lock, since a sleep and a wake-up take many times as long as the call.
 type pendingUpdates struct {
-	mu      sync.Mutex
+	mu      spinmutex.Mutex
 	updates []func(*task)
 }
 
