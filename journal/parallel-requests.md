@@ -1,6 +1,20 @@
 # Many callers on one mount
 
-All runs are from one 32-core virtual machine with Linux 7.3. It was idle only for the first table. Afterwards its load average was 50 to 160, so CPU times are
+The results are from a quiet 32-core machine, with one ring member and four peers, in three alternating runs.
+
+| | d4a30f0 | Now |
+|---|---|---|
+| Warm files a second on 1 thread | 3,331, 2,948, 3,363 | 3,128, 3,443, 3,294 |
+| On 8 | 12,445, 11,026, 11,327 | 16,951, 17,793, 17,481 |
+| On 32 | 18,954, 18,221, 19,150 | 38,817, 43,397, 41,688 |
+| `pumalo bench fuse-limit` on 32 | 58,679, 54,832, 57,465 | 54,624, 60,571, 59,036 |
+| A load beside eight streaming writers, over its time alone; two in each run | 4.0, 3.0; 3.4, 3.6; 5.2, 4.6 | 4.1, 3.0; 3.9, 2.2; 4.2, 2.8 |
+| The same with the writers on another peer | 2.2, 1.5, 2.3 | 2.1, 1.8, 1.6 |
+
+So the mount reaches 71% of that limit, from 33%, against an aim of 80%. **The aim of twice the quiet time beside writers is missed**: the median fell from 3.8 to 3.5, which is within the spread.
+The writers' holders share the machine, and alone cost about 1.9.
+
+All other runs are from another 32-core machine with Linux 7.3, which was idle only for the first table. Afterwards its load average was 50 to 160, so CPU times are
 firmer than rates, and each series alternates the versions in one peer, by `peer reload`.
 
 ## Throughput
