@@ -11,22 +11,24 @@ import (
 const loadSampleInterval = 20 * time.Millisecond
 
 type loadSample struct {
-	time        time.Time
-	hasIdleCore bool
+	time          time.Time
+	idleCoreCount int
 }
 
 var lastLoadSample atomic.Pointer[loadSample]
 
-// hasIdleCore reports whether the machine recently had fewer runnable threads than this process has cores.
-func hasIdleCore() bool {
+// getIdleCoreCount returns by how many the cores of this process recently exceeded the machine's runnable threads.
+func getIdleCoreCount() int {
 	sample := lastLoadSample.Load()
 	if sample == nil || time.Since(sample.time) > loadSampleInterval {
 		text, _ := os.ReadFile("/proc/loadavg") // The parser refuses an empty text.
-		count, err := parseRunnableCount(string(text))
-		sample = &loadSample{time.Now(), err == nil && count < runtime.NumCPU()}
+		sample = &loadSample{time: time.Now()}
+		if count, err := parseRunnableCount(string(text)); err == nil {
+			sample.idleCoreCount = max(runtime.NumCPU()-count, 0)
+		}
 		lastLoadSample.Store(sample)
 	}
-	return sample.hasIdleCore
+	return sample.idleCoreCount
 }
 
 func parseRunnableCount(loadAverages string) (count int, err error) {
