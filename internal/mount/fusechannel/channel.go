@@ -43,7 +43,7 @@ type Channel struct {
 	mountingThreadID atomic.Uint32
 
 	readerMutex sync.Mutex // A new reader is added to both counts under it.
-	readerCount int
+	readerCount int        // with the handlers of offloaded requests
 	// directCalls has that of each running reader. readerMutex guards it.
 	directCalls map[*directCall]struct{}
 	// availableCount is the number of readers that are outside a handler.
@@ -54,7 +54,7 @@ type Channel struct {
 	isLargeReadBlocked atomic.Bool
 	follower           follower
 	waitPredictor      waitPredictor
-	trafficMix         trafficMix
+	offloaded          offloadedRequests
 	watchdog           watchdog
 	gate               gate
 
@@ -71,6 +71,9 @@ type Channel struct {
 // mounting, not the protocol, it uses Name, FsName, AllowOther and Options.
 func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
 	options.MaxWrite, options.Logger = MaxTransferBytes, cmp.Or(options.Logger, log.Default())
+	if options.EnableAcl { // The umask does not apply under a default ACL, so the file system applies it.
+		options.ExtraCapabilities |= fuse.CAP_DONT_MASK
+	}
 	c := &Channel{options: options, fileSystem: fileSystem, directCalls: map[*directCall]struct{}{}, device: -1, stopped: make(chan struct{})}
 	c.protocol = fuse.NewProtocolServer(adapter{fileSystem, c}, &options)
 	return c
@@ -95,6 +98,9 @@ func (c *Channel) Mount(directory string) (err error) {
 
 // GetCapabilities returns the fuse.CAP flags that both the kernel and the options have.
 func (c *Channel) GetCapabilities() uint64 { return c.capabilities.Load() }
+
+// EnforcesACLs reports whether the connection has negotiated POSIX ACLs, which an earlier process may have decided.
+func (c *Channel) EnforcesACLs() bool { return c.options.EnableAcl }
 
 func (c *Channel) closeDevice() {
 	c.deviceMutex.Lock()

@@ -33,6 +33,7 @@ type testFileSystem struct {
 	directory             string
 	content               []byte
 	readCount, flushCount atomic.Int32
+	onWrite               atomic.Pointer[func(requestID uint64)]
 	onLookup              func(channel *Channel, name string, interrupt <-chan struct{})
 }
 
@@ -62,6 +63,9 @@ func (f *testFileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, _ []byte) (
 
 // Write accepts only the bytes that the file already has.
 func (f *testFileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if onWrite := f.onWrite.Load(); onWrite != nil {
+		(*onWrite)(input.Unique)
+	}
 	if !bytes.HasPrefix(f.content[input.Offset:], data) {
 		return 0, fuse.EIO
 	}

@@ -166,7 +166,7 @@ func (p *corePin) release() {
 func (r *reader) followCaller(header *fuse.InHeader) {
 	f, pin := &r.follower, &r.pin
 	shouldFollow, isSameThread := f.recordRequest(header)
-	if !shouldFollow || !canUseIdlePolicy() || r.getStandbyCount(r.lastRequestTime) > 0 {
+	if !shouldFollow || !canUseIdlePolicy() {
 		pin.release()
 		return
 	}
@@ -202,7 +202,7 @@ func (c *Channel) writeReply(header *fuse.InHeader, parts []unix.Iovec) error {
 	f := &c.follower
 	c.gate.waitWhileFrozen()
 	// If another reader is available, this one has blocked and is about to end.
-	if f.pinnedRequestID.Load() != header.Unique || !f.needsIdlePolicy.Load() || c.availableCount.Load() != 0 {
+	if f.pinnedRequestID.Load() != header.Unique || !f.needsIdlePolicy.Load() || c.availableCount.Load() != 0 || c.hasWritersOnBusyCores() {
 		return writeDevice(c.device, parts, isBriefReply(header))
 	}
 	startTime := time.Now()

@@ -11,24 +11,22 @@ import (
 const loadSampleInterval = 20 * time.Millisecond
 
 type loadSample struct {
-	time          time.Time
-	idleCoreCount int
+	time        time.Time
+	hasIdleCore bool
 }
 
 var lastLoadSample atomic.Pointer[loadSample]
 
-// getIdleCoreCount returns by how many the cores of this process recently exceeded the machine's runnable threads.
-func getIdleCoreCount() int {
+// hasIdleCore reports whether the machine recently had fewer runnable threads than this process has cores.
+func hasIdleCore() bool {
 	sample := lastLoadSample.Load()
 	if sample == nil || time.Since(sample.time) > loadSampleInterval {
 		text, _ := os.ReadFile("/proc/loadavg") // The parser refuses an empty text.
-		sample = &loadSample{time: time.Now()}
-		if count, err := parseRunnableCount(string(text)); err == nil {
-			sample.idleCoreCount = max(runtime.NumCPU()-count, 0)
-		}
+		count, err := parseRunnableCount(string(text))
+		sample = &loadSample{time.Now(), err == nil && count < runtime.NumCPU()}
 		lastLoadSample.Store(sample)
 	}
-	return sample.idleCoreCount
+	return sample.hasIdleCore
 }
 
 func parseRunnableCount(loadAverages string) (count int, err error) {

@@ -16,7 +16,7 @@ import (
 )
 
 // A reader is a goroutine that receives a request and runs its handler. Normally there is only one, because a second
-// that waited in the kernel would be woken by every request. Another starts when a handler is about to block or transfers
+// that waited in the kernel would be woken by every request. Another starts when a handler is about to block or reads
 // much, when requests queue up, or when the watchdog finds a handler that blocked without notice. A reader ends when it
 // finds the queue empty while another one is available.
 
@@ -26,8 +26,6 @@ const (
 	// maxInlineReadBytes is the largest READ that is not worth running beside the next request. It is the
 	// size of the kernel's readahead.
 	maxInlineReadBytes = 128 << 10
-	// minLargeWriteBytes is the smallest WRITE that is.
-	minLargeWriteBytes = 64 << 10
 	// backlogThreshold is how often the caller changes, without the queue being empty, before a reader is added.
 	backlogThreshold = 16
 	// deviceRetryInterval is the pause after an unexpected error from the device.
@@ -72,17 +70,13 @@ func (c *Channel) endLargeRead() {
 	}
 }
 
-func (c *Channel) startReaderIfNone() { c.startReaderIfAtMost(0) }
-
-// startReaderIfAtMost starts a reader unless more than maxCount are available. Only a reader may pass a positive maxCount.
-func (c *Channel) startReaderIfAtMost(maxCount int32) {
-	count := c.availableCount.Load()
-	if count > maxCount { // It stays positive after the connection has ended.
+func (c *Channel) startReaderIfNone() {
+	if c.availableCount.Load() != 0 { // It stays positive after the connection has ended.
 		return
 	}
 	c.readerMutex.Lock()
 	defer c.readerMutex.Unlock()
-	if c.availableCount.CompareAndSwap(count, count+1) {
+	if c.availableCount.CompareAndSwap(0, 1) {
 		c.readerCount++
 		c.follower.recordNewReader()
 		go c.runReader(c.takeSlotLocked(), nil)
@@ -100,28 +94,38 @@ func (c *Channel) takeSlotLocked() (slot journal.Buffer) {
 // runReader begins with inherited, a request in slot that an earlier process has received, unless that is nil.
 func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 	goroutine.GrowStack()
-	r := idleReaders.Get().(*reader)
-	slot.Data = slot.Data[:smallMessageBytes]
-	r.Channel, r.slot, r.backlogCount, r.lastOpcode = c, slot, 0, opcodeNone
-	c.readerMutex.Lock()
-	c.directCalls[&r.directCall] = struct{}{}
-	c.readerMutex.Unlock()
+	r := c.newReader(slot)
 	if inherited != nil {
 		r.dispatchRequest(inherited)
 	}
 	for isServing := true; isServing; {
 		isServing = r.serveRequest()
 	}
-	r.pin.release()
-	r.Channel, r.slot = nil, journal.Buffer{}
-	defer idleReaders.Put(r)
+	r.end()
+}
 
+// newReader returns the state of a goroutine that counts in readerCount.
+func (c *Channel) newReader(slot journal.Buffer) *reader {
+	r := idleReaders.Get().(*reader)
+	r.Channel, r.slot, r.backlogCount, r.lastOpcode, r.lastThreadID = c, slot, 0, opcodeNone, c.follower.threadID.Load()
+	c.readerMutex.Lock()
+	defer c.readerMutex.Unlock()
+	c.directCalls[&r.directCall] = struct{}{}
+	return r
+}
+
+// end closes the device if r is its last user.
+func (r *reader) end() {
+	c := r.Channel
+	r.pin.release()
 	c.readerMutex.Lock()
 	delete(c.directCalls, &r.directCall)
 	c.readerCount--
-	c.freeSlots = append(c.freeSlots, slot)
+	c.freeSlots = append(c.freeSlots, r.slot)
 	isLast := c.readerCount == 0
 	c.readerMutex.Unlock()
+	r.Channel, r.slot = nil, journal.Buffer{}
+	idleReaders.Put(r)
 	if isLast {
 		c.closeDevice()
 	}
@@ -131,12 +135,17 @@ func (c *Channel) runReader(slot journal.Buffer, inherited []byte) {
 func (r *reader) serveRequest() bool {
 	buffer := largeBuffers.Get().(*largeBuffer)
 	*r.slot.Counter = journal.RequestReceived
+	r.slot.Data = r.slot.Data[:smallMessageBytes] // An inherited one can be longer.
 	request := buffer[:r.receiveRequest(buffer[smallMessageBytes:])]
 	if len(request) <= smallMessageBytes {
 		request = r.slot.Data[:len(request)]
 		largeBuffers.Put(buffer)
 	} else {
 		copy(request, r.slot.Data)
+		if r.shouldOffload((*fuse.InHeader)(unsafe.Pointer(&request[0]))) {
+			r.offloadWrite(request, buffer)
+			return true
+		}
 		defer largeBuffers.Put(buffer)
 	}
 	if len(request) == 0 {
@@ -151,7 +160,10 @@ func (r *reader) dispatchRequest(request []byte) {
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if header.Opcode == opcodeInit {
 		// go-fuse stores the negotiated settings without a lock, so this reader stays available and no other starts meanwhile.
-		r.Journal.Save(new(journal.Record), journal.KindInit, 0, func(c *journal.Codec) { c.CodeBytes(&request) })
+		r.Journal.Save(new(journal.Record), journal.KindInit, 0, func(c *journal.Codec) {
+			c.CodeBytes(&request)
+			c.CodeFlags(&r.options.EnableAcl)
+		})
 		r.runHandler(header, request, r.reply[:])
 		r.gate.activeCount.Add(-1)
 		return
@@ -162,14 +174,9 @@ func (r *reader) dispatchRequest(request []byte) {
 		defer counter.Add(-1)
 	}
 	*r.slot.Counter = journal.RequestStarted
-	r.lastRequestTime, r.lastOpcode = time.Now(), header.Opcode
-	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
-		r.watchdog.postpone(r.lastRequestTime)
-	}
-
-	r.trafficMix.recordRequest(header, r.lastRequestTime)
-	if r.isBacklogged(header.Pid) || r.delaysOtherCallers(header) {
-		r.startReaderIfAtMost(r.getStandbyCount(r.lastRequestTime))
+	r.recordRequest(header)
+	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && getTransferSize(header) > maxInlineReadBytes {
+		r.startReaderIfNone()
 	}
 	if header.Opcode == opcodeRead && getTransferSize(header) >= maxInlineReadBytes {
 		r.largeReadCount.Add(1)
@@ -194,13 +201,11 @@ func (r *reader) dispatchRequest(request []byte) {
 	}
 }
 
-// delaysOtherCallers reports a request whose handler takes much longer than a lookup's. A lone writer delays nobody.
-func (r *reader) delaysOtherCallers(header *fuse.InHeader) bool {
-	size := getTransferSize(header)
-	if header.Opcode == opcodeWrite {
-		return size >= minLargeWriteBytes && header.Pid != r.follower.threadID.Load()
+func (r *reader) recordRequest(header *fuse.InHeader) {
+	r.lastRequestTime, r.lastOpcode = time.Now(), header.Opcode
+	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
+		r.watchdog.postpone(r.lastRequestTime)
 	}
-	return size > maxInlineReadBytes
 }
 
 // isBacklogged counts a request of a thread. A lone caller can also keep the queue full, if it shares our core.
@@ -241,14 +246,12 @@ func (r *reader) receiveRequest(remainder []byte) int {
 		length, err := readOnce()
 		if errors.Is(err, unix.EAGAIN) && waitStartTime.IsZero() {
 			r.backlogCount, waitStartTime = 0, time.Now()
-			switch standbyCount := r.getStandbyCount(waitStartTime); {
-			case standbyCount > 0 && r.availableCount.Load() <= 1+standbyCount:
-				length, err = readRepeatedly(readOnce, maxSpinTime)
+			switch {
 			case r.pin.isPinned: // The caller needs this core.
 				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, waitStartTime)
 			case r.isLargeReadBlocked.Load(): // Its caller waits for the network, so spinning does not pay.
 			case r.availableCount.Load() == 1:
-				if r.waitPredictor.expectsShortWait(r.lastOpcode) && getIdleCoreCount() > 0 {
+				if r.waitPredictor.expectsShortWait(r.lastOpcode) && hasIdleCore() {
 					length, err = readRepeatedly(readOnce, maxSpinTime)
 				}
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.

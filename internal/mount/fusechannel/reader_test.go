@@ -41,16 +41,3 @@ func TestSlowInitStartsNoSecondReader(t *testing.T) {
 	<-delayer.channel.Done()
 	require.EqualValues(t, 1, delayer.readerCount.Load())
 }
-
-func TestOnlyALargeWriteBesideAnotherCallerStartsAReader(t *testing.T) {
-	r := &reader{Channel: new(Channel)}
-	startsReader := func(threadID, size uint32) bool {
-		request := fuse.WriteIn{InHeader: fuse.InHeader{Opcode: opcodeWrite, Caller: fuse.Caller{Pid: threadID}}, Size: size}
-		defer r.follower.recordRequest(&request.InHeader)
-		return r.delaysOtherCallers(&request.InHeader)
-	}
-	startsReader(1, MaxTransferBytes)
-	require.False(t, startsReader(1, MaxTransferBytes))
-	require.False(t, startsReader(2, 4096))
-	require.True(t, startsReader(1, MaxTransferBytes))
-}

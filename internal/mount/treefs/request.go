@@ -88,7 +88,7 @@ func (r *Request[State]) startWaiting() context.Context {
 		if r.isFinished {
 			r.cancelWaiting()
 		} else {
-			r.fs.Kernel.EnsureReader()
+			r.fs.Kernel.EnsureReaderFor(r.ID)
 			r.pollTimer = time.AfterFunc(InterruptPollInterval, r.pollInterrupt)
 		}
 	}
