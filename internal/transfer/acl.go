@@ -104,7 +104,11 @@ func writeACLs(path string, entry *localapipb.TransferEntry) (isDropped bool, er
 		accessACL = acl.NewMinimal(entry.Mode)
 	}
 	if err = unix.Setxattr(path, acl.AccessName, accessACL, 0); err == nil && getType(entry) == unix.S_IFDIR {
-		err = unix.Setxattr(path, acl.DefaultName, entry.DefaultAcl, 0) // An empty value removes it.
+		if len(entry.DefaultAcl) > 0 {
+			err = unix.Setxattr(path, acl.DefaultName, entry.DefaultAcl, 0)
+		} else if err = unix.Removexattr(path, acl.DefaultName); errors.Is(err, unix.ENODATA) {
+			err = nil
+		}
 	}
 	if isXattrRefusal(err) || errors.Is(err, unix.EINVAL) { // A user namespace refuses an ID that it does not map.
 		return entry.HasACLs(), nil
