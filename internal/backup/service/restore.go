@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/acl"
 	"github.com/pumalo/pumalo/internal/backup/backuppb"
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -65,12 +64,9 @@ func newRestoreCredentials() *namespace.Credentials {
 	return &namespace.Credentials{User: restoreAuthor}
 }
 
-// decodeTemplate drops the attributes that describe the former cluster. It refuses an ACL that this one would not enforce.
-func (s *Service) decodeTemplate(ctx context.Context, block []byte) (*version.Root, error) {
+// decodeTemplate drops the attributes that describe the former cluster.
+func decodeTemplate(block []byte) (*version.Root, error) {
 	template, err := version.DecodeRoot(block)
-	if err == nil && acl.HasAny(template) {
-		err = s.Namespace.ACLs.RequireEnabled(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +110,7 @@ func (s *Service) OpenRestore(ctx context.Context, caller *namespace.Credentials
 		response.SnapshotNames = append(response.SnapshotNames, snapshot.Name)
 	}
 	_, _, err = s.Namespace.Update(ctx, newRestoreCredentials(), func(change *namespace.Change) error {
-		top, err := s.createDirectories(ctx, change, treePath, request.Parents)
+		top, err := createDirectories(ctx, change, treePath, request.Parents)
 		if err != nil {
 			return err
 		}
@@ -139,7 +135,7 @@ func (s *Service) OpenRestore(ctx context.Context, caller *namespace.Credentials
 }
 
 // createDirectories returns the directory at treePath. A missing parent gets its attributes from parents, which starts with the innermost.
-func (s *Service) createDirectories(ctx context.Context, change *namespace.Change, treePath string, parents [][]byte) (tree.Node, error) {
+func createDirectories(ctx context.Context, change *namespace.Change, treePath string, parents [][]byte) (tree.Node, error) {
 	directory, err := change.Load(ctx, id.RootIdentity)
 	names := strings.FieldsFunc(treePath, func(character rune) bool { return character == '/' })
 	for ; err == nil && len(names) > 0; names = names[1:] {
@@ -150,7 +146,7 @@ func (s *Service) createDirectories(ctx context.Context, change *namespace.Chang
 		}
 		template := &version.Root{Mode: parentMode, AccessTime: change.GetTime(), ModifyTime: change.GetTime()}
 		if distance := len(names) - 2; distance >= 0 && distance < len(parents) {
-			if template, err = s.decodeTemplate(ctx, parents[distance]); err != nil {
+			if template, err = decodeTemplate(parents[distance]); err != nil {
 				break
 			}
 		}
@@ -214,7 +210,7 @@ func (s *Service) editTop(ctx context.Context, opened session, edit namespace.At
 func (s *Service) FinishTree(ctx context.Context, caller *namespace.Credentials, request *backuppb.FinishTreeRequest) (*backuppb.FinishTreeResponse, error) {
 	stepContext, cancel := context.WithTimeout(ctx, namespace.DefaultTimeout)
 	defer cancel()
-	template, err := s.decodeTemplate(stepContext, request.Attributes)
+	template, err := decodeTemplate(request.Attributes)
 	if err != nil {
 		return nil, err
 	}

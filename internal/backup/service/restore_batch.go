@@ -54,7 +54,7 @@ type restoredEntry struct {
 	mayExist bool
 }
 
-func (s *Service) decodeRestoredEntry(ctx context.Context, message *backuppb.RestoredEntry, isFirstTree bool) (entry restoredEntry, err error) {
+func decodeRestoredEntry(message *backuppb.RestoredEntry, isFirstTree bool) (entry restoredEntry, err error) {
 	identities, err := decodeAll([][]byte{message.Directory, message.Identity}, id.IdentityFromBytes)
 	if err != nil {
 		return entry, err
@@ -64,7 +64,7 @@ func (s *Service) decodeRestoredEntry(ctx context.Context, message *backuppb.Res
 		entry.base = namespace.Base{Identity: entry.identity, ContentSequence: message.BaseContentSequence}
 	}
 	if len(message.Root) > 0 {
-		entry.template, err = s.decodeTemplate(ctx, message.Root)
+		entry.template, err = decodeTemplate(message.Root)
 		entry.mayExist = !isFirstTree || err == nil && entry.template.LinkCount > 1
 	}
 	return entry, err
@@ -80,7 +80,7 @@ func (s *Service) CommitBatch(ctx context.Context, batch *backuppb.RestoreBatch,
 	entries := make([]restoredEntry, len(batch.Entries))
 	var loaded []id.Identity
 	for index, message := range batch.Entries {
-		if entries[index], err = s.decodeRestoredEntry(ctx, message, batch.IsFirstTree); err != nil {
+		if entries[index], err = decodeRestoredEntry(message, batch.IsFirstTree); err != nil {
 			return fmt.Errorf("%q: %w", message.Name, err)
 		}
 		if index == 0 || entries[index].directory != entries[index-1].directory {
