@@ -40,7 +40,7 @@ A lone writer of 1,000 consecutive names in a directory of 100,000 stores under 
 A directory of one leaf has no log, so a create there stores up to 8 KiB as before.
 
 **A wrong turn.** The first runs with a stutter showed no gain (266 frames a second with the log and 295 without, on 200 peers). The model's frames were inline. An origin may not store the new root
-of a renamed file of up to 16 KiB, because [a purge may have erased that content](bugs/refused-rename-stores-purged-content.md), so the owner stores those, and its batch is dozens of blocks again. That limit remains for
-small files. The model's frames now have a block of their own, as real ones do.
+of a renamed file of up to 16 KiB, because [a purge may have erased that content](bugs/refused-rename-stores-purged-content.md), so the owner stores those, and its batch is dozens of blocks again. [Steering](owner-throughput.md) has since made those
+one request to each holder. The model's frames now have a block of their own, as real ones do.
 
 An independent tester (a model) [checked listings, `diff`, collection, purges and quotas](directory-owners.md#an-independent-test) on directories with logs, and ran the property test on 3,000 cases. It found no fault.
