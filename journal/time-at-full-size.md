@@ -377,3 +377,7 @@ The build is d4a30f0 with a temporary switch for the relays. The rows ran on one
 With a healthy leader one directory takes 786 frames a second, so the earlier 233-330 were the ring's limit and not the owner's.
 
 The first crowd took 23.1/33.6 beside TCP's 18.3/22.1, and 13.4 CPU seconds for a GiB. The peak's three slowest machines lost 56-62% of their CPU time, and were idle for 7-8%. The first 90% were idle for 47%.
+
+## Less CPU time and a ring that avoids slow members, on 245 machines
+
+The questions: does the leader hand over on real stolen time, and without flapping? What do pooled buffers, less spinning and grouped saves give the starved machines, which are the p99? Where is the owner's ceiling now?
