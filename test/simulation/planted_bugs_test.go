@@ -102,7 +102,7 @@ var shutdownBugs = []plantedBug{
 
 var crowdBugs = []plantedBug{
 	{"never asking another source after a neighbor has failed", []patch{
-		{"internal/replication/fetch/swarm.go", "func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) {",
+		{"internal/replication/fetch/swarm.go", "func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) []*swarm.Transfer[*load] {",
 			"$0\ndefer func() { for _, l := range transfer.Items { if transfer.Source != nil { d.client.finishLoad(l, l.result, peers.ErrClosed) } } }()"},
 	}},
 	{"caching past the purge fence", []patch{
