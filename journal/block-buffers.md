@@ -58,6 +58,23 @@ With these and [fewer wake-ups](wake-ups.md), a lone cold read of 1,280 MiB on 1
 | Time, ms | 1,127, 1,742, 1,528 | 1,722, 1,614, 1,885 | 1,294, 1,195, 1,589 |
 | The reader's CPU seconds since its start | 4.2, 4.1, 4.3 | 5.4, 5.8, 5.1 | 4.4, 4.9, 4.6 |
 
+## On 245 machines
+
+The first crowd of 1 GiB, one run each. The second had quieter hosts, and also [defers the archive](peak-cpu.md), which accounts for most of the bytes saved. So the gain is not that of these changes alone.
+
+| | d4a30f0 | ebd8e3f3 |
+|---|---|---|
+| Load, median/p99, s; plain TCP | 23.1/33.6; 18.3/22.1 | 20.3/27.3; 18.3/20.5 |
+| A peer's CPU seconds for the GiB, median/most | 13.4/17.6 | 8.4/12.3 |
+| Shots that the median peer receives; that it sends; that the busiest sends | 1.06; 1.20; 1.41 | 1.02; 1.07; 1.18 |
+| The copy into a block's buffer, % of the profiles | 14.5 | 3.8 |
+| Stolen from the first 90% of the machines, and from the slowest three, % | 12; 56-64 | 5; 50-57 |
+
+The slowest three still used all the CPU time that they got, and sent 5-10% of their links. Their peers took 9-10 CPU seconds, their tasks 5-6, and the kernel with the tunnel 5-8. We have no profile of those machines.
+In the others' profiles, system calls are 27%, the cipher and the hash 14%, copying 10%, Go's scheduler 10% and allocation 7%.
+
+Twelve recorded peers served at most 335 of their 4,000 blocks from the disk cache, and nine at most 10.
+
 ## Costs
 
 - A second read that the page cache does not answer comes from the disk cache once, and is hashed again. That is a read after the kernel has dropped the pages, or by a task view, of a file that the live mount has read.
