@@ -91,6 +91,17 @@ The first frame now also pays for writing the 60% that it used to skip.
 The wrong guess was that `O_DIRECT` would win, because `pread` was 30% of the peer's CPU time. The kernel's readahead in a segment fetches the next blocks of the same
 files, which were written together, in requests of several MiB. The rest was the collector (20%), the reply's copy (14%) and BLAKE3 (9%). These runs precede the reuse of block buffers.
 
+With that reuse, a shot of 2 GB, `memory_cache = "384MiB"` and a load average of 140 to 200, in three alternating runs:
+
+| | Frame 1, s | Median of frames 2 to 4, s | The peer's CPU seconds in frame 4 | Share fetched in frame 2 |
+|---|---|---|---|---|
+| ext4 | | 0.79, 0.65, 0.77 | | |
+| The mount | 1.4, 2.0, 1.7 | 1.18, 1.30, 1.30 | 5.2, 5.4, 5.3 | 0.05, 0.01, 0.01 |
+| `pumalo run` | 2.5, 2.3, 1.5 | 1.51, 1.44, 1.09 | 3.8, 4.6, 4.5 | 0.06, 0.34, 0.02 |
+
+**That is 1.4 to 2.2 times ext4's time, and the aim was 1.5.** At a load average of 25, one run took 1.3 times. The peer spends about 2 CPU seconds on each GB, for a
+second copy and a hash, which ext4 does not need and a busy machine cannot hide. A queue of 128 MiB also still overflows when the writer waits for a core.
+
 ### A cache of two thirds
 
 With the default `memory_cache`, frames 2 to 4 fetched 36-38% of the shot. With 192 MiB the queue holds 64 MiB, and still overflows. A block that it had refused counted as new

@@ -19,7 +19,7 @@ The others find all 63 MiB and take 27-47 ms. That is one copy, where there were
 
 | What followed from it | Solution |
 |---|---|
-| Before Linux 6.15, `open_tree` copies only a mount of the caller's namespace | A thread that ends afterwards creates a namespace, and attaches the file system there. It takes 0.55 ms, against 0.8 ms for the direct call with the close of its source, so every kernel uses it. It was run only on 7.3 |
+| Before Linux 6.15, `open_tree` copies only a mount of the caller's namespace | A thread that ends afterwards creates a namespace, and attaches the file system there. It takes 0.55 ms, against 0.8 ms for the direct call with the close of its source, so every kernel uses it. The tests of sharing also pass on 6.1 |
 | A device no longer names a view | The root field of `mountinfo` does. `/.pumalo/viewN` cannot be a path of the tree |
 | A file belongs to several views, so it has no commit index | Only directories have the attribute. For a bind mount of a file, commands ask another mount of the same view |
 | An inode has the past permissions of its ancestors, against which a loss is judged | A file is shared only if they are equal |
@@ -35,7 +35,8 @@ Users do not share, so one user's load waits behind no other's on a connection. 
 | Eight cold tasks at once, each with its own 8,000 small files, s | 1.4, 2.9, 2.2 | 2.2, 2.2, 3.3 |
 | Eight with the same 4,000, s | 0.55, 0.81, 0.75 | 1.28, 0.49, 0.68 |
 
-The second row may be a real loss, since those tasks now share one connection and one table lock. It needs a quiet machine. After a reload, a view's tree stays
+The second row may be a real loss, since those tasks now share one connection and one table lock. Five more pairs, with only the sharing switched off,
+gave 2.8-3.6 s on both sides, with medians of 3.0 and 3.4 s. It needs a quiet machine. After a reload, a view's tree stays
 pinned until its whole file system has ended.
 
 ## Sleeping tasks
