@@ -67,6 +67,13 @@ The last column also has fewer locks in the mount, which explains its last row, 
 | After a load behind a profile, the walk rested for the first eight files of the next | A gap of 250 ms ends that |
 | A peer's own directories needed four files each | One is enough in a small directory, during a load. Missed lookups of written files fell from 546 to 364, the saves' own included |
 
+The small shot's own command, in three alternating runs at a load average of 150, which is too noisy to rank the last two:
+
+| Median/p99, ms | 62e90e5 | d4a30f0 | 1b28e3ba |
+|---|---|---|---|
+| All loads | 158/342, 179/562, 228/527 | 241/506, 225/491, 243/586 | 210/716, 220/551, 189/375 |
+| Just published, median | 189, 227, 264 | 307, 308, 342 | 292, 306, 248 |
+
 **A gap remains.** With both versions running at once, just-published loads took 280 ms against 252, in one run. They wait for 3.5 tiles of files up to 1 MiB, which 62e90e5 fetched at up to four times the bytes read, and for the first file of each asset.
 
 **Not kept: a missed directory brings its subdirectories**, up to 16 and 4 below each. It should have saved the waits along a shot's search paths. Missed directories stayed at 884 against 886, partly because a predicted directory

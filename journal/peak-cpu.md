@@ -29,7 +29,9 @@ The rows overlap in part. No function stands out, so the counts decide, and the 
 
 ## Each change
 
-None has been timed by itself on real machines.
+None has been timed by itself on real machines. The next run there, of ebd8e3f3, had all but the first report's evidence, with other changes to the ring and the read path, on quieter hosts. Cold loads took 5.7/14.9 s.
+Twelve peers used over 92% of their prefetched names, and waited for 1,130-1,700 tiles in each task. A save still made two stores, since its median was only 24 ms. The slowest 1% lost 30-60% of their CPU time, and
+spent most of their loads on tiles.
 
 ### Profiles of a process that also saves
 
@@ -38,6 +40,16 @@ read-backs used up the twelve queries of a trace, which never ended. And a windo
 
 A trace now has bursts, 250 ms apart. Each has its own queries and its own window, without written files. A burst that starts a session ends the earlier ones, and only a session's first burst is shared while it runs.
 Two tests on the fake clock fail without this. Ten local peers did not show the fault: they waited for 4,894 tiles before and 4,975 afterwards.
+
+### The first report's evidence
+
+A task that began before any other of its shot had ended kept the start allowance, however long it ran. It now asks twice a second whether one has ended, once it has used 128 of that one's names. It then gets the allowance of a task behind a profile.
+That report comes about 7 s after a shot's first task begins, so it helps the slow machines most.
+
+| On the fake tree, three runs | Without | With a report after a fifth of the textures | Behind a profile |
+|---|---|---|---|
+| Dependent reads that wait, of 2,250 | 1,179-1,225 | 859-903 | 856-864 |
+| Wasted over read | 0.08 | 0.21 | 0.21 |
 
 ### Groups by queueing delay
 

@@ -45,6 +45,8 @@ type fixture struct {
 	t          *testing.T
 	recorders  []*profile.Recorder
 	predictors []*readahead.Predictor
+	// repeatedReadCount further reads of each range count only in the profiles.
+	repeatedReadCount int
 
 	mu       sync.Mutex
 	contents map[string][]byte
@@ -139,7 +141,9 @@ func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) t
 		if !assert.True(f.t, node.Exists(), path) {
 			break
 		}
-		recorder.RecordRead(node.Identity, f.offset, readLength)
+		for range 1 + f.repeatedReadCount {
+			recorder.RecordRead(node.Identity, f.offset, readLength)
+		}
 		// Without a location the predictor starts no walk, so only profiles load other files.
 		f.predictors[peerIndex].RecordRead(readahead.Caller{}, node, readahead.Range{Offset: f.offset, Length: readLength}, func() []readahead.Position { return nil })
 		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, f.offset, readLength)
@@ -332,5 +336,18 @@ func TestOccasionalFilesBeforeALoadLeaveItItsProfile(t *testing.T) {
 		}
 		f.runTask(2, paths)
 		f.requirePrefetchedFiles(2, paths)
+	})
+}
+
+func TestSlowTaskLearnsHowMuchAFasterOneHasRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const startAllowance = 24 << 20
+		paths := f.createFiles("shot", 4*shotFileCount)
+		f.repeatedReadCount = 47 // 180 MiB in all
+		var tasks sync.WaitGroup
+		tasks.Go(func() { f.load(1, paths, 0) })
+		f.load(2, paths, 20*time.Millisecond)
+		tasks.Wait()
+		require.Greater(t, f.predictors[2].GetRoom(readahead.TaskKey{}), int64(startAllowance))
 	})
 }

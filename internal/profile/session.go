@@ -36,6 +36,9 @@ const (
 	maxLiveReaderCount  = 32
 	maxReporterCount    = 8
 	minCrowdReaderCount = 8
+	// A task that has used minAlikeHitCount names of a running one asks at reportPollInterval whether that has ended, or less often in a crowd.
+	minAlikeHitCount   = 128
+	reportPollInterval = 500 * time.Millisecond
 	// confirmedReportInterval is the share of tasks that report although their profile has predicted nearly everything.
 	confirmedReportInterval = 4
 )
@@ -109,7 +112,9 @@ func (s *session) run(offered page) {
 	for service.lifetime.Err() == nil {
 		s.pending, s.afterSequence = append(s.pending, offered.accesses...), offered.lastSequence
 		if s.readerCount == 0 && offered.readerCount > 0 {
-			r.Predictor.RecordProfile(s.prefetcher.TaskKey, offered.readBytes)
+			if r.Predictor.RecordProfile(s.prefetcher.TaskKey, offered.readBytes); !offered.isEstablished {
+				go s.awaitFirstReport(s.cursor, offered.readerCount)
+			}
 		}
 		s.readerCount, s.leaderAccessCount = cmp.Or(s.readerCount, offered.readerCount), offered.leaderAccessCount
 		if offered.readerCount >= minCrowdReaderCount && !offered.isEstablished {
@@ -152,6 +157,28 @@ func (s *session) run(offered page) {
 			// The other copy has other sequence numbers, and no live accesses.
 			offered = page{hasMore: s.copyIndex == 0, isEstablished: true}
 			s.copyIndex = copyCount - 1
+		}
+	}
+}
+
+// awaitFirstReport tells the predictor how much the first task that ends has read, if this one has mostly used the same names.
+// A task on a slow machine is then still reading tiles, and may fetch as many textures whole as one that began later.
+func (s *session) awaitFirstReport(at cursor, readerCount int) {
+	r, service := s.recorder, s.recorder.service
+	at.afterSequence = math.MaxUint64 - 1 // It needs no accesses.
+	for goroutine.Sleep(service.lifetime, reportPollInterval*time.Duration(1+readerCount/maxLiveReaderCount)) {
+		r.mu.Lock()
+		isEnded, isAlike := s.endIndex != math.MaxInt, s.hitCount >= minAlikeHitCount && 2*s.hitCount >= len(s.trace.accesses)-s.firstIndex
+		r.mu.Unlock()
+		if isEnded {
+			return
+		}
+		if !isAlike {
+			continue
+		}
+		if offered, err := service.exchange(service.lifetime, at, nil, 0); err == nil && offered.isEstablished {
+			r.Predictor.RecordFinishedLoad(s.prefetcher.TaskKey, offered.readBytes)
+			return
 		}
 	}
 }

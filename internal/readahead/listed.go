@@ -53,7 +53,9 @@ type listState struct {
 	listedUseTime time.Time
 	// expectedBytes is what the profile's tasks have read.
 	expectedBytes int64
-	isInCrowd     bool
+	// finishedLoadBytes is what a task has read that began beside this one, and used the same names.
+	finishedLoadBytes int64
+	isInCrowd         bool
 
 	tileState
 }
@@ -85,6 +87,14 @@ func (p *Predictor) RecordProfile(key TaskKey, expectedBytes int64) {
 	})
 }
 
+// RecordFinishedLoad records that a task which has used the same names as this one has ended, and has read readBytes.
+func (p *Predictor) RecordFinishedLoad(key TaskKey, readBytes int64) {
+	p.updateTask(key, func(t *task) {
+		t.finishedLoadBytes, t.resumeBytes = readBytes, 0
+		t.planSignal.Notify()
+	})
+}
+
 // RecordCrowd records that many tasks load the same directory at once. They get blocks from each other, which takes longer
 // than from a holder, so a task that reads whole files needs a larger window.
 func (p *Predictor) RecordCrowd(key TaskKey) {
@@ -98,6 +108,8 @@ func (t *task) updateBacking() {
 		t.backedBytes = denseDivisor * maxBackedAllowance
 	case t.listedUseCount >= minBackingUseCount && t.isFollowingProfile():
 		t.backedBytes = t.expectedBytes
+	default:
+		t.backedBytes = t.finishedLoadBytes
 	}
 }
 

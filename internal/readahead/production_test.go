@@ -154,3 +154,18 @@ func (f *fixture) listFilesWithOtherTiles(files []*fakeNode) {
 	}
 	f.predictor.ListFiles(f.caller.TaskKey, listed)
 }
+
+func TestFinishedLoadOfAnotherTaskSavesDependentReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		shot := f.addProductionShot("/shot", shotLayouts["by kind"])
+		f.readFilesOnThreads(shot.layers, 4)
+		f.missedReadCount = 0
+		f.readTiles(shot.textures[:len(shot.textures)/5], 4)
+		f.predictor.RecordFinishedLoad(f.caller.TaskKey, 180*miB)
+		f.readTiles(shot.textures[len(shot.textures)/5:], 4)
+		t.Logf("%d of %d reads were missed", f.missedReadCount, 9*len(shot.textures))
+		assert.Less(t, f.missedReadCount, 1100)
+		f.readFilesOnThreads(shot.caches[:len(shot.caches)/4], 4)
+		f.requireShares(maxWastedShare, 0.25)
+	})
+}
