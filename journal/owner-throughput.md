@@ -57,13 +57,23 @@ of that takes over. That share, unlike stolen time itself, does not grow with th
 | 2,711; 180/349 | 3,051; 158/314 |
 
 That is noise: the machine was the limit. The owner took 0.16-0.3 ms more CPU time than the other peers for each operation, in batches of 4-8. Two cores would so take about 3,500 frames a second before the network's share, and more in larger batches.
-**The ceiling itself is still unmeasured.**
+
+## On 245 machines
+
+Two runs of ebd8e3f, on quieter hosts than before, gave 948 and 917 frames a second at 225/596 and 244/548 ms. Each had one owner, with 14 and 11 conflicts. A call of the owner took 45-47 ms instead of 59.
+
+| For a batch of 45 operations, mean ms | Draft | Store | Wait for the predecessor | Commit |
+|---|---|---|---|---|
+| | 1.5, 1.6 | 13.4, 14.6 | 2.0, 0.6 | 11.0, 9.9 |
+
+The owner's peer took half a core, or 0.17 ms for each operation, of which the nonces were 4-7%. Its machine was 68-70% idle in one sample. So 245 writers in a closed loop are bound by latency, and two cores would take about 3,000 frames a second, by
+extrapolation. **Neither 495 writers nor the ceiling itself has been measured.** The stores are the longest step, and three times the model's.
 
 ## Not built
 
 | Step | Why not |
 |---|---|
 | Sending a batch's commit before its predecessor's result | By calculation it saves 3 of an operation's 28 ms on a healthy ring, and 33 of 75 when a commit takes 30 ms. The leader would have to keep two requests in order, or each inversion would fail the batches behind it |
-| Storing a batch before its predecessor is stored | More batches each send the whole log, and the link is half full already |
+| Storing a batch before its predecessor is stored | By calculation it saves 8 of those 45 ms. But each batch sends the whole log, and with 495 writers the link is half full already |
 | Fewer than four reads for a frame | The kernel does not say that a lookup serves a create or a rename, so each must be linearizable |
 | The owner's call beside the origin's store | A batch would wait for the slowest of its origins |

@@ -71,6 +71,28 @@ When all are slow, half of the time goes to the slowest of four confirmations. O
 
 In the simulation, members now report pauses at random during half of the rounds of faults. Seeds 1-24 passed, with 72 handovers.
 
+## On 245 machines
+
+One run each, of d4a30f0 and of ebd8e3f. **The second had quieter hosts**, so the gain is not all the code's. p50/p99 in ms.
+
+| | d4a30f0 | ebd8e3f |
+|---|---|---|
+| 30,000 saves a second | 85/1,148, 53/1,260, 43/395 | 24/132, 29/108 |
+| Their relayed call, mean | 54, 35, 24 | 12.5, 15.8 |
+| 60,000 saves a second | | 35/1,094 |
+| The peak's saves; its relayed call | 91/773; 66 | 24/260; 13.4 |
+| Entries in the peak | 2,870 | 21,070 |
+
+| Mean ms of a commit in that peak | Pacing | Revocation | Queue | The leader's sync | A majority | Confirmation | Apply | Answer | All at the relay | The peer's call |
+|---|---|---|---|---|---|---|---|---|---|---|
+| | 0.15 | 0.11 | 1.36 | 1.24 | 2.08 | 0.74 | 0.22 | 0.14 | 10.1 | 13.8 |
+
+The leader's phases are 5.9 ms, of which a round trip and a sync are about 4. The relay adds 4.2 ms and the peer's own round trip 3.7. The wait for a group of saves, and their stores, precede these.
+
+The measured pauses followed the stolen time: 1%, 4%, 12% and 30% beside 1%, 3-4%, 11% and 23%. The leader handed over four times in five minutes, and the one election in the logs took 9 ms.
+But the successor first reclaims every peer's leases, over new connections. At 60,000 saves a second its batches waited 85 s in all for revocations, where its predecessor's four times as many waited 15. Two of those leaders lost only 2-4% of their
+time over the whole step. So a leader must now be slow for 2 s instead of 1; that was not measured, and the figures above and before are from 1 s.
+
 ## The p99 at the highest rate
 
 On a quiet machine it had risen from 20-23 ms at 62e90e5 to 26-34. One cause is the change feed: its rows in memory were one slice of about 9 MB, which `append` copied under the state's lock every 25,000 commits.

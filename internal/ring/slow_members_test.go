@@ -74,7 +74,7 @@ func TestPausedLeaderHandsOverToAMemberWithoutPauses(t *testing.T) {
 		load := startCounterLoad(f, 30, 20*time.Millisecond)
 		defer load.stop()
 		defer startPauses(f, leader, followers[0], followers[1])()
-		time.Sleep(4 * time.Second)
+		time.Sleep(5 * time.Second)
 		assert.Contains(f.t, followers[2:], f.waitForLeader())
 		assert.ElementsMatch(f.t, []string{followers[2].Name, followers[3].Name}, f.listInSyncNames())
 		assert.Less(f.t, time.Duration(load.longestCall.Load()), time.Second, "on the fake clock")
@@ -151,7 +151,7 @@ func TestCommitsContinueIfTheSuccessorNeverHearsOfTheHandover(t *testing.T) {
 				member.PausePercent.Store(50)
 			}
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(3500 * time.Millisecond)
 		load.stop()
 		require.EqualValues(f.t, 1, handoverCount.Load())
 		require.Same(f.t, leader, f.waitForLeader())

@@ -17,13 +17,14 @@ const (
 	Period = 250 * time.Millisecond
 
 	// A member is slower than another with slownessFactor times its pauses or sync time, and at least these differences.
-	slownessFactor     = 3
-	minPauseShare      = 0.08
-	minSyncDifference  = 4 * time.Millisecond
-	smoothingWeight    = 0.25
-	silenceTimeout     = 4 * Period
-	slowPeriodCount    = 4  // by which the slower periods must outnumber the others to make a member slow
-	maxSlowPeriodCount = 12 // and so the periods after which it is no longer slow
+	slownessFactor      = 3
+	minPauseShare       = 0.08
+	minSyncDifference   = 4 * time.Millisecond
+	smoothingWeight     = 0.25
+	silenceTimeout      = 4 * Period
+	slowPeriodCount     = 4  // by which the slower periods must outnumber the others to make a member slow
+	handoverPeriodCount = 8  // and to make a leader hand over, which costs the peers their leases
+	maxSlowPeriodCount  = 12 // and so the periods after which it is no longer slow
 
 	// A leader stays for minTenure, which doubles with each other change of the leader within changeWindow.
 	minTenure    = 2 * time.Second
@@ -135,7 +136,7 @@ func (d *Detector) compareCosts(firstID, secondID uint64) int {
 // FindSuccessor returns the best of candidateIDs, or zero unless the leader is slow and slower than one of them.
 func (d *Detector) FindSuccessor(leaderID uint64, candidateIDs []uint64) (successorID uint64) {
 	leader := d.members[leaderID]
-	if leader == nil || !leader.isSlow || leader.sampleTime.IsZero() {
+	if leader == nil || leader.slowCount < handoverPeriodCount || leader.sampleTime.IsZero() {
 		return 0
 	}
 	for _, candidateID := range candidateIDs {

@@ -59,6 +59,12 @@ func TestSlowMemberStaysSlowThroughABriefRecovery(t *testing.T) {
 	require.Empty(t, d.runPeriods(10, 0, 0, 0, 0, 0))
 }
 
+func TestLeaderStaysThroughASecondOfPauses(t *testing.T) {
+	d := newDriver()
+	require.Equal(t, []uint64{1}, d.runPeriods(5, 0.3, 0, 0, 0, 0))
+	require.Zero(t, d.FindSuccessor(1, voters))
+}
+
 func TestTwoVotersAreNeverSlow(t *testing.T) {
 	require.Equal(t, []uint64{5, 4, 3}, newDriver().runPeriods(4, 0, 0.2, 0.3, 0.4, 0.5))
 }
