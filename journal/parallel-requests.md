@@ -54,6 +54,9 @@ The other changes were built together. Each share is that of the code which it r
 With the peer and four callers on the same two cores, where no mutex spins, the peer's CPU time for a file fell from 177, 174 and 181 µs to 142, 149 and 125. Of the rest, 59% is system
 calls, mostly the two context switches of a request. `Journal.Save` was 0.6-1% of the peer's CPU time, so the keeper's journal is well within its 5%.
 
+After the quiet machine's runs, the table of contended directories got a lock-free check and the predictor's queue a spinning mutex. Neither was timed. What stands in the way is `openfile.Table`'s one mutex,
+which a file takes about 35 times, and probably the number of readers. Adding one after 4 changes of the caller instead of 16, and keeping it for 150 µs instead of 30, could be judged only on a quiet machine, and was not.
+
 Reading `/proc/PID/statm` with four system calls instead of `os.ReadFile` took 8.4-9.7 µs against 14.5-17.6. Such reads were 2% of a peer's CPU time under saves and loads.
 
 | Not built | Reason |
