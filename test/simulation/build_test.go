@@ -51,6 +51,21 @@ func applyPatches(t *testing.T, sources buildoverlay.Sources, directory string, 
 	}
 }
 
+// compilePatchedPackages requires that the packages which patches change still compile with them.
+func compilePatchedPackages(t *testing.T, patches []patch) {
+	t.Helper()
+	sources := buildoverlay.Sources{}
+	applyPatches(t, sources, "../..", patches)
+	overlayPath, err := sources.WriteOverlay(t.TempDir())
+	require.NoError(t, err)
+	arguments := []string{"build", "-buildvcs=false", "-overlay", overlayPath}
+	for _, change := range patches {
+		arguments = append(arguments, filepath.Join("../..", filepath.Dir(change.path)))
+	}
+	output, err := exec.Command("go", arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
 // buildSimulator compiles the simulator with the deterministic runtime and productPatches, and returns its path.
 // The patches go through the -overlay flag of go build, so no source file changes.
 func buildSimulator(t *testing.T, productPatches []patch) string {

@@ -103,7 +103,7 @@ var shutdownBugs = []plantedBug{
 var crowdBugs = []plantedBug{
 	{"never asking another source after a neighbor has failed", []patch{
 		{"internal/replication/fetch/swarm.go", "func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) []*swarm.Transfer[*load] {",
-			"$0\ndefer func() { for _, l := range transfer.Items { if transfer.Source != nil { d.client.finishLoad(l, l.result, peers.ErrClosed) } } }()"},
+			"$0\ndefer func() { for _, l := range transfer.Items { if transfer.Source != nil { d.client.finishLoad(l, l.result, 0, peers.ErrClosed) } } }()"},
 	}},
 	{"caching past the purge fence", []patch{
 		{"internal/replication/fetch/request.go", "if !write.Admits(token, hash, 0) {", "if false {"},
@@ -141,7 +141,7 @@ var archiveBugs = map[string][]plantedBug{
 
 // TestPlantedBugs requires that each bug breaks a promise, or a rule of the archive or of purges, on some seed. Crashes and other
 // failures to converge do not count.
-// Without -bug-seeds it checks only that the patches still apply.
+// Without -bug-seeds it checks only that the patches still apply and compile.
 func TestPlantedBugs(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, "")
 	runPlantedBugs(t, corruptionBugs, "corrupt-peers")
@@ -159,7 +159,7 @@ func runPlantedBugs(t *testing.T, bugs []plantedBug, scenarioName string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			applyPatches(t, map[string]string{}, "../..", bug.patches)
+			compilePatchedPackages(t, bug.patches)
 			if *bugSeedCount == 0 {
 				testenv.SkipOptional(t, "set -bug-seeds to build and run the planted bugs")
 			}
