@@ -78,3 +78,16 @@ whenever the reading peer had seen the last of those. A stopping member now stor
 
 `TestCrowdWithFaultyNeighbors` requires that each of three faulty neighbors was a source. All three had every file, so the readers could leave one unused: 3 of 9 runs beside other load failed on that. Each neighbor
 now has one file that the others lack, and the assertions are unchanged. In eight runs each healthy one then served at least 17 blocks, and the corrupt one missed at least 166. No independent tester has checked this change.
+
+## A command that preceded the end of an outage
+
+`TestPurgeReachesSpooledSaves` restarted a majority after an outage of 5.5 s and ran `pumalo purge` at once, which failed with "the ring has no majority". `Restart` returns when the members are ready,
+there 7 ms before the election, and a peer that knows of an outage probes every 150 ms. Until then it refuses changes, as P5 says. The test passed whenever its peer had not yet counted the 4 s after which an outage is known,
+or had probed again. It now waits until the running peers have had an answer from a leader, and still runs each purge once. No independent tester has checked this change.
+
+The alternative, not built, is to refuse a change only after a round of probes that began after it. That would close the window for users too, and add a round of probes to every refusal.
+
+## A planted bug that did not compile
+
+Without `-bug-seeds`, `TestPlantedBugs` checked only that each patch matched the source. "Never asking another source after a neighbor has failed" matched, but called `finishLoad` with too few arguments.
+Repaired, it breaks a promise on 4 of 4 seeds. The test now also compiles the patched packages, which took 31 s for the 29 bugs on a saturated machine. The other 28 compile.

@@ -36,6 +36,19 @@ func (c *Cluster) WaitUntilInSync() (ring health.Ring) {
 	return ring
 }
 
+// WaitUntilLeaderIsKnown returns once each of peerNames has had an answer from a leader. After an outage a peer refuses
+// changes until its next probe finds one, and Restart returns before the election.
+func (c *Cluster) WaitUntilLeaderIsKnown(peerNames ...string) {
+	c.t.Helper()
+	for _, name := range peerNames {
+		connected := c.Connect(name)
+		WaitUntil(c.t, func() error {
+			_, err := connected.ListConflicts(c.t.Context()) // A standby does not answer this call.
+			return err
+		})
+	}
+}
+
 // KillMajority kills a bare majority of the ring, with or without its leader, and returns their names once a standby answers.
 //
 // On an overloaded machine the leader can drop a slow member at any moment. If it has dropped a survivor just before the

@@ -278,6 +278,7 @@ func TestPurgeReachesSpooledSaves(t *testing.T) {
 	cluster.Kill("peer1")
 	require.Contains(t, findMarker(t, cluster, "LEAKED", "peer1"), "unsaved")
 	cluster.Restart(members...)
+	cluster.WaitUntilLeaderIsKnown("peer2", "peer3", "peer4")
 	sh = sh.WithVariable("PUMALO_SOCKET", cluster.GetNode("peer2").Socket)
 	sh.MustRun(purgeCommand + `/shot; ` + purgeCommand + `/leak`)
 
