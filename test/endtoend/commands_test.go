@@ -175,7 +175,7 @@ func TestTopShowsTheBusiestPathAndWorkstation(t *testing.T) {
 }
 
 func TestWarmedTreeNeedsNoOtherPeer(t *testing.T) {
-	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 6})
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 6, UsesTmpfs: true})
 	sh.MustRun(`pumalo mkdir -p /shot/textures; head -c 40000000 /dev/urandom >large; pumalo put large /shot/textures/
 		for index in {1..20}; do echo $index | pumalo put - /shot/$index; done`)
 	sh = sh.WithSocket(cluster.GetNode("peer6").Socket)

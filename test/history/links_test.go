@@ -50,7 +50,7 @@ func TestRelativePathOutsideAMountIsRefused(t *testing.T) {
 }
 
 func TestCommandsFollowASymlinkIntoAPastTree(t *testing.T) {
-	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 1})
+	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 1, UsesTmpfs: true})
 	sh.MustRun(`cd $A; mkdir shot links; echo old >shot/scene; pumalo snapshot create review; ln -s .pumalo/at/review/shot/scene approved
 		ln -s ../.pumalo/at/review/shot links/relative; ln -s $A/.pumalo/at/review/shot links/absolute; ln -s .pumalo/at/review/missing dangling
 		ln -s .pumalo/versions/$(pumalo stat --json shot/scene | grep -oE '[0-9a-f]{64}') version; echo new >shot/scene; touch shot/added`)

@@ -19,7 +19,6 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
-	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 const (
@@ -40,7 +39,7 @@ type crowd struct {
 // startCrowd saves /shot, and then adds peers, which therefore hold none of it.
 func startCrowd(t *testing.T, readerCount int) *crowd {
 	c := &crowd{t: t, marker: []byte(rand.Text())}
-	c.Cluster = testcluster.Start(t, testcluster.Options{Configure: func(name string, config *node.Config) {
+	c.Cluster = testcluster.Start(t, testcluster.Options{UsesTmpfs: true, Configure: func(name string, config *node.Config) {
 		if name == evictingPeer {
 			config.Peer.MemoryCache, config.Peer.DiskCache = 1<<20, 2*fileSize
 		}
@@ -132,17 +131,17 @@ func (c *crowd) findMarkedFiles(directory string) (paths []string) {
 	return paths
 }
 
-// corruptCache restarts a peer with every block in its disk cache damaged, and reports whether there was any.
-func (c *crowd) corruptCache(name string) bool {
+// corruptCache restarts a peer with every block in its disk cache damaged.
+func (c *crowd) corruptCache(name string) {
 	c.Stop(name)
 	defer c.Restart(name)
 	paths := c.findMarkedFiles(filepath.Join(c.GetNode(name).DataDirectory, "cache"))
+	require.NotEmpty(c.t, paths, "files in the disk cache of %s", name)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		require.NoError(c.t, err)
 		require.NoError(c.t, os.WriteFile(path, bytes.ToLower(data), 0o600))
 	}
-	return len(paths) > 0
 }
 
 func TestCrowdWithFaultyNeighbors(t *testing.T) {
@@ -153,16 +152,12 @@ func TestCrowdWithFaultyNeighbors(t *testing.T) {
 		c.startLoads(neighbors[index:index+1], index, index+1)()
 	}
 	c.startLoads(neighbors, len(neighbors), fileCount)()
-	hasCorruptCache := c.corruptCache(corruptPeer)
+	c.corruptCache(corruptPeer)
 	c.startLoads(readers, 0, fileCount/2)()
 	for _, name := range []string{killedPeer, pausedPeer} {
 		require.Positive(t, c.sumMetric("served_bytes_total", []string{name}), "bytes from %s", name)
 	}
-	if hasCorruptCache {
-		require.Positive(t, c.sumMetric("neighbor_misses_total", readers))
-	} else {
-		testenv.ReportMissing(t, "the file system is too full for a disk cache")
-	}
+	require.Positive(t, c.sumMetric("neighbor_misses_total", readers))
 
 	previousCount := c.sumMetric("neighbor_hits_total", readers)
 	waitForReaders := c.startLoads(readers, fileCount/2, fileCount-2)
