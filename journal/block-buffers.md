@@ -82,6 +82,14 @@ Twelve recorded peers served at most 335 of their 4,000 blocks from the disk cac
   it has delivered, and reads none of those ahead. Reads of 16 of them show that the kernel drops pages, and clear that record. When one read sufficed, it was cleared in the third load.
 - In the wide setting each reader served 60-120 of about 800 blocks from its disk cache.
 
+## Independent check
+
+An independent tester (a model) reviewed each holder of a `Buffer`, and found no use after its release. It then made eight runs of 100-120 s on eight local peers with poisoning, seven of them with a
+`memory_cache` of 1-24 MiB. Seventeen processes on six mounts compared every byte of sequential, mapped, `O_DIRECT` and killed reads, task views, copies, partial overwrites and appends.
+
+The faults were reloads (also with a new zone, and after a drain that the peer had missed), kills, pauses of 4 and 33 s, purges, a full cache disk, one peer's link at 0.2-20 Mbit/s, and peers of 62e90e5 and d4a30f0.
+No call failed or returned wrong bytes, and a build with the race detector reported nothing. With 4 KiB of the expected bytes changed, the comparison failed 82 times in 5 s.
+
 ## Not built
 
 | Option | Why not |

@@ -89,6 +89,7 @@ That machine seldom had an idle core, and neither has a starved one. The gain wi
 It may fall 30 s behind, which covers a crowd's load, and then sends at the [throttled rate](background-traffic.md) as before. So a short benchmark sees less of the archive than a load that never ends.
 Urgent rounds never pause, and the [model](durability.md) depends on their reaction time, not on this delay. They may find up to 93 MiB more to send, beside the 350 MB that the peak's saves can queue between two rounds.
 A loading peer still receives the fragments of others, because a batch needs all 60 holders.
+A drain waits for ordinary rounds, and so for their pause: while six of eight local peers loaded without a break, one took 54 s, and 28 s with d4a30f0 (one run each).
 
 ### Reloads
 
