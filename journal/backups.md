@@ -27,7 +27,7 @@ Only the chosen ones were built, so the others have no measurements.
 | | Replay them as deletions and creations | A file that had since moved to a private directory would be readable in the snapshot, because today's permissions follow identities |
 | | Replay them with derived identities, through a directory of displaced entries | Chosen. It also makes each batch repeatable, which is how a restore resumes |
 | Visibility | Build under a hidden name and rename, as `cp` does | The snapshots would have the hidden name, and `/` cannot be renamed |
-| | Build in place, behind mode 0700 | Chosen. Each snapshot needs the true mode for one commit, which the manual states |
+| | Build in place, behind mode 0700 | Chosen. A snapshot's own mode is in a hidden attribute; see [the bug](bugs/backup-restore-reopens-revoked-files.md) |
 
 The `bulk` package was not used for the batches. It gives every file a new random identity, has no move, and commits a tree's batches in sequence.
 

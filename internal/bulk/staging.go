@@ -23,6 +23,9 @@ const (
 	// StagingPrefix starts the name of a staging directory.
 	StagingPrefix = ".pumalo-partial-copy-"
 	removalSuffix = "-removed"
+	// These describe the result of rand.Text.
+	randomTextAlphabet  = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
+	minRandomTextLength = 26
 
 	stagingKeyPrefix     = "staging/"
 	stagingFormatVersion = 1
@@ -108,8 +111,15 @@ func (s *Stager) Run(ctx context.Context, credentials *namespace.Credentials, di
 	return err
 }
 
-// IsStagingName reports whether name is that of a staging directory.
-func IsStagingName(name string) bool { return strings.HasPrefix(name, StagingPrefix) }
+// IsStagingName reports whether name has the form of a staging directory's: StagingPrefix, and then the result of rand.Text or an identity.
+func IsStagingName(name string) bool {
+	suffix, hasPrefix := strings.CutPrefix(strings.TrimSuffix(name, removalSuffix), StagingPrefix)
+	if !hasPrefix {
+		return false
+	}
+	_, err := id.ParseIdentity(suffix)
+	return err == nil || len(suffix) >= minRandomTextLength && strings.Trim(suffix, randomTextAlphabet) == ""
+}
 
 func getStagingName(key string) string {
 	return StagingPrefix + strings.TrimPrefix(key, stagingKeyPrefix)

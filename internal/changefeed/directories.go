@@ -62,7 +62,7 @@ func (t *directoryTable) loadNodes(ctx context.Context, index id.CommitIndex, id
 	if err != nil {
 		return nil, err
 	}
-	loaded, err := t.tree.At(index).LoadSurviving(ctx, unknown)
+	loaded, err := t.tree.AtCurrent(index).LoadSurviving(ctx, unknown)
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (r *reader) loadAccesses(ctx context.Context, candidates []candidate) (visi
 		}
 	}
 	// Reading today's tree at a commit index takes no lease, which each later writer would have to revoke.
-	load := r.tree.At(r.newestIndex).LoadMany
+	load := r.tree.AtCurrent(r.newestIndex).LoadMany
 	if r.newestIndex == r.index {
 		load = r.loadAtPosition
 	}
@@ -69,7 +69,7 @@ func (r *reader) loadAccesses(ctx context.Context, candidates []candidate) (visi
 func (r *reader) loadAtPosition(ctx context.Context, identities []id.Identity) ([]tree.Node, error) {
 	nodes, err := r.table.loadNodes(ctx, r.index, identities)
 	if slices.ContainsFunc(nodes, func(node tree.Node) bool { return !node.Exists() && !node.Pointer.Version.IsZero() }) {
-		return r.tree.At(r.index).LoadMany(ctx, identities)
+		return r.tree.AtCurrent(r.index).LoadMany(ctx, identities)
 	}
 	return nodes, err
 }

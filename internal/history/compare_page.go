@@ -121,7 +121,7 @@ func (c *comparison) loadRoots(ctx context.Context, rows []comparisonRow) error 
 	}
 	roots, err := c.tree.LoadSurvivingRoots(ctx, versions)
 	for index, root := range roots {
-		nodes[index].Root = root
+		nodes[index].Root = root.GetPastRoot()
 	}
 	for index := range rows {
 		for side := range rows[index].nodes {

@@ -73,7 +73,7 @@ func (c *copier) resolvePaths(ctx context.Context) (err error) {
 	if c.source, err = c.namespace.ResolvePast(ctx, c.tree.At(c.Source), c.Credentials, c.Path, !c.IsRecursive, 0); err != nil {
 		return err
 	}
-	source, current := c.source.Node, c.tree.At(c.Current)
+	source, current := c.source.Node, c.tree.AtCurrent(c.Current)
 	switch {
 	case !source.Exists():
 		return fmt.Errorf("%q: %w", c.Path, errkind.NotFound)
@@ -321,7 +321,7 @@ func (w *copyWriter) startCommit(ctx context.Context, batch *bulk.Batch) error {
 		commitErr <- w.runStep(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
 			if w.target.Node.IsDirectory() {
 				replaces := bulk.Policy{Overwrites: w.Overwrites, BaseIndex: w.Current, FindOrigin: func(int, id.Identity, string) bulk.Origin { return bulk.Origin{} }}
-				if _, err := batch.Compare(ctx, w.tree.At(w.Current), replaces); err != nil {
+				if _, err := batch.Compare(ctx, w.tree.AtCurrent(w.Current), replaces); err != nil {
 					return err
 				}
 			}

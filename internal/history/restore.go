@@ -125,7 +125,7 @@ func (r *restoration) findUnchangedLinks(ctx context.Context, source tree.Node) 
 	}
 	var current tree.Node
 	err := r.runStep(ctx, func(ctx context.Context) (err error) {
-		current, err = r.tree.At(r.Current).Load(ctx, source.Identity)
+		current, err = r.tree.AtCurrent(r.Current).Load(ctx, source.Identity)
 		return err
 	})
 	if err != nil || current.Pointer.Version != source.Pointer.Version {

@@ -19,7 +19,7 @@ func (r *restoration) clearLostRoot(ctx context.Context) error {
 	if !r.mayClearLost() || path.Clean("/"+r.Path) != "/" {
 		return nil
 	}
-	nodes, err := r.tree.At(r.Current).LoadSurviving(ctx, []id.Identity{id.RootIdentity})
+	nodes, err := r.tree.AtCurrent(r.Current).LoadSurviving(ctx, []id.Identity{id.RootIdentity})
 	if err != nil || nodes[0].Exists() {
 		return err
 	}

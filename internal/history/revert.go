@@ -19,7 +19,7 @@ import (
 // Revert undoes the commit at index in one transaction, and ignores request.Path. It fails with errkind.Stale if one of the commit's
 // paths no longer has the content and attributes that the commit left there. current is the present commit index.
 func (h *History) Revert(ctx context.Context, request Request, index, current id.CommitIndex) (result bulk.Result, changeCount int, err error) {
-	r := &reversion{History: h, Request: request, index: index, current: h.tree.At(current), message: fmt.Sprint("Revert @", index)}
+	r := &reversion{History: h, Request: request, index: index, current: h.tree.AtCurrent(current), message: fmt.Sprint("Revert @", index)}
 	if err = r.readChanges(ctx); err != nil {
 		return result, 0, err
 	}

@@ -125,7 +125,7 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 		return nil, err
 	}
 	batch.Message = string(request.Message)
-	comparison, err := batch.Compare(ctx, s.Namespace.Tree.At(batch.compareIndex), policy)
+	comparison, err := batch.Compare(ctx, s.Namespace.Tree.AtCurrent(batch.compareIndex), policy)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/location"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -224,24 +225,26 @@ func (e *pastEvaluation) loadNodes(ctx context.Context, identities []id.Identity
 	return nodes, nil
 }
 
-// loadLastVersion gives a deleted node the root of its last retained version.
+// loadLastVersion gives a deleted node the root of its last retained version. It skips those in which the restore of a backup
+// has displaced the node, because no user has made them private.
 func (e *pastEvaluation) loadLastVersion(ctx context.Context, node *tree.Node) error {
 	index := node.Pointer.Index
 	if e.current == nil { // The reachable members, if any, may lack the deletion.
 		index = min(index, e.lastKnownIndex)
 	}
-	if node.Exists() || index == 0 {
-		return nil
-	}
-	pointers, err := e.Tree.Ring.ReadHistory(ctx, node.Identity, index, 2)
-	if err != nil && !errors.Is(err, errkind.Expired) {
-		return err
-	}
-	for _, committed := range pointers {
-		if !committed.Version.IsZero() {
-			node.Root, err = e.Tree.Versions.LoadRoot(ctx, committed.Version)
+	for isFound := node.Exists(); !isFound && index != 0; isFound = !node.Root.IsDisplaced() {
+		pointers, err := e.Tree.Ring.ReadHistory(ctx, node.Identity, index, 2)
+		if err != nil && !errors.Is(err, errkind.Expired) {
 			return err
 		}
+		position := slices.IndexFunc(pointers, func(committed pointer.Pointer) bool { return !committed.Version.IsZero() })
+		if position < 0 {
+			break
+		}
+		if node.Root, err = e.Tree.Versions.LoadRoot(ctx, pointers[position].Version); err != nil {
+			return err
+		}
+		index = pointers[position].Index - 1
 	}
 	return nil
 }

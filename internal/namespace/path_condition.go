@@ -47,6 +47,6 @@ func (n *Namespace) CheckPathConditions(ctx context.Context, credentials *Creden
 		if newest.current != nil {
 			return n.checkPathConditions(ctx, newest.current, credentials, path)
 		}
-		return n.checkPathConditions(ctx, n.Tree.At(newest.lastKnownIndex), credentials, path)
+		return n.checkPathConditions(ctx, n.Tree.AtCurrent(newest.lastKnownIndex), credentials, path)
 	})
 }

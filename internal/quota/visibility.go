@@ -116,5 +116,7 @@ func checkListable(ctx context.Context, history *retention.HistoryReader, creden
 		}
 	}
 	err = group.Wait()
-	return sliceutil.Map(roots, func(root *version.Root) bool { return root != nil && credentials.CheckAccess(root, listAccess) == nil }), err
+	return sliceutil.Map(roots, func(root *version.Root) bool {
+		return root != nil && credentials.CheckAccess(root.GetPastRoot(), listAccess) == nil
+	}), err
 }

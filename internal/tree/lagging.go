@@ -28,7 +28,7 @@ func (t *Tree) CheckNotSeenAfter(identity id.Identity, index id.CommitIndex) err
 
 // AtLagging is At, except that loading an identity requires CheckNotSeenAfter.
 func (t *Tree) AtLagging(index id.CommitIndex) *Snapshot {
-	return &Snapshot{tree: t, index: index, mode: modeFixed, isLagging: true}
+	return &Snapshot{tree: t, index: index, mode: modeFixed, isLagging: true, isPast: true}
 }
 
 // OpenResolved returns the tree for the result of resolving a WHEN. It uses AtLagging after a pointer.LaggingError.

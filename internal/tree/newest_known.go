@@ -10,7 +10,7 @@ import (
 // LoadNewestKnown returns, for each identity, the newer of its node at index and the one that this peer saw last. With
 // index zero it needs no ring. The nodes are neither confirmed nor of one moment, and an unknown one does not exist.
 func (t *Tree) LoadNewestKnown(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]Node, error) {
-	snapshot, nodes, positions := t.At(index), make([]Node, len(identities)), make([]int, len(identities))
+	snapshot, nodes, positions := t.AtCurrent(index), make([]Node, len(identities)), make([]int, len(identities))
 	for position, identity := range identities {
 		nodes[position].Identity, positions[position] = identity, position
 	}

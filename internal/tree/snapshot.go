@@ -35,6 +35,8 @@ type Snapshot struct {
 	// requiresLeases makes an optimistic snapshot ignore the hints that are not leased.
 	requiresLeases bool
 	isLagging      bool
+	// isPast gives each node the result of version.Root.GetPastRoot.
+	isPast bool
 
 	// The read set: pointers[i] is the pointer that this snapshot uses for identities[i].
 	identities []id.Identity
@@ -122,6 +124,9 @@ func (s *Snapshot) LoadSurviving(ctx context.Context, identities []id.Identity) 
 		if err := s.fetchRoots(ctx, nodes, positions); err != nil {
 			return nil, err
 		}
+		for index := 0; s.isPast && index < len(positions); index++ {
+			nodes[positions[index]].Root = nodes[positions[index]].Root.GetPastRoot()
+		}
 	}
 	return nodes, nil
 }
@@ -130,7 +135,11 @@ func (s *Snapshot) LoadSurviving(ctx context.Context, identities []id.Identity) 
 // because the version may be long outdated and fetching it would be wasted.
 func (s *Snapshot) getCachedNode(identity id.Identity) (Node, bool) {
 	if known, isKnown := s.findPointer(identity); isKnown {
-		return s.tree.getCachedNode(identity, known)
+		node, isCached := s.tree.getCachedNode(identity, known)
+		if s.isPast {
+			node.Root = node.Root.GetPastRoot()
+		}
+		return node, isCached
 	}
 	if s.mode != modeOptimistic {
 		return Node{}, false

@@ -152,7 +152,13 @@ func New(config Config) *Tree {
 func (t *Tree) NewUpload() storage.Upload { return t.Blocks.NewUpload(t.Ring.GetEpoch()) }
 
 // At returns the tree as of index. The snapshot is immutable, needs no ring majority, and is safe for concurrent use.
+// Its permissions are those of a past tree, so a user's access also needs today's.
 func (t *Tree) At(index id.CommitIndex) *Snapshot {
+	return &Snapshot{tree: t, index: index, mode: modeFixed, isPast: true}
+}
+
+// AtCurrent is At for an index that stands for the current tree. The directory of an unfinished restore is private in it.
+func (t *Tree) AtCurrent(index id.CommitIndex) *Snapshot {
 	return &Snapshot{tree: t, index: index, mode: modeFixed}
 }
 
@@ -162,7 +168,7 @@ func (t *Tree) Pin(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.At(index), nil
+	return t.AtCurrent(index), nil
 }
 
 // Read runs read on the current tree, linearizably. read may run more than once, and all runs but the last may see

@@ -76,6 +76,15 @@ func TestFullDestinationKeepsEarlierBackupsAndResumes(t *testing.T) {
 		pumalo backup prune $D --keep-last 1; test $(du -sm destination | cut -f1) -le 1; pumalo backup verify $D`)
 }
 
+func TestPruneMakesSpaceOnAFullDisk(t *testing.T) {
+	_, sh := startCluster(t, smallCluster)
+	sh.MustRun(`mkdir destination; mount -t tmpfs -o size=8M tmpfs destination`)
+	sh.Cleanup(`umount destination`)
+	sh.MustRun(`for round in 1 2; do head -c 1M /dev/urandom >$A/file; pumalo backup create $D; done`)
+	sh.AssertFailure(`cat /dev/zero >destination/filler`, 1, "No space left")
+	sh.MustRun(`pumalo backup prune $D --keep-last 1; pumalo backup verify $D; test -s destination/reserve`)
+}
+
 // Every change of a destination is a rename or a deletion, so the states after each prefix of them are all that a crash can leave.
 func TestEveryInterruptionOfABackupOrPruneDamagesNothing(t *testing.T) {
 	testenv.RequirePrograms(t, "strace")

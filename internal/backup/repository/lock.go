@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/backup/backuppb"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/process"
 )
 
 // A lock is an object. A process writes its own and then lists the others, so of two that conflict at least one sees the other.
@@ -47,6 +48,14 @@ type Lock struct {
 // RunLocked calls run, or fails at once with errkind.WouldBlock. A restore or verify goes on without a lock if it cannot write one,
 // so that it works on read-only media.
 func (r *Repository) RunLocked(ctx context.Context, operation Operation, run func(*Lock) error) error {
+	switch operation {
+	case OperationCreate:
+		r.createReserve(ctx)
+	case OperationPrune:
+		r.deleteReserve(ctx)
+		defer r.createReserve(ctx)
+	case OperationRestore, OperationVerify:
+	}
 	host, _ := os.Hostname() // Without a name, the lock only expires later.
 	lock := &Lock{repository: r, key: lockPrefix + rand.Text(), value: &backuppb.Lock{Operation: string(operation), Host: []byte(host), ProcessId: int64(os.Getpid())}}
 	defer func() {
@@ -96,7 +105,8 @@ func (l *Lock) checkOthers(ctx context.Context) (isSettled bool, err error) {
 		other := &backuppb.Lock{Operation: string(OperationPrune)} // what a corrupt one counts as
 		err := r.readMessage(ctx, object.key, other)
 		age := objects[ownIndex].modifyTime.Sub(object.modifyTime)
-		hasExited := len(other.Host) > 0 && string(other.Host) == string(l.value.Host) && errors.Is(syscall.Kill(int(other.ProcessId), 0), syscall.ESRCH)
+		hasExited := len(other.Host) > 0 && string(other.Host) == string(l.value.Host) &&
+			(errors.Is(syscall.Kill(int(other.ProcessId), 0), syscall.ESRCH) || process.WasKilled(uint32(other.ProcessId)))
 		switch {
 		case err != nil && !IsDamage(err):
 			return false, err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/backup/backuppb"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -93,6 +95,19 @@ func TestPruneExcludesEveryOtherOperation(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLockOfAKilledProcessEndsBeforeItsParentWaits(t *testing.T) {
+	r, holder := createRepository(t), exec.Command("sleep", "600")
+	host, err := os.Hostname()
+	require.NoError(t, err)
+	require.NoError(t, holder.Start())
+	t.Cleanup(func() { _, _ = holder.Process.Kill(), holder.Wait() })
+	require.NoError(t, r.putMessage(t.Context(), lockPrefix+"other", &backuppb.Lock{Operation: string(OperationPrune), Host: []byte(host), ProcessId: int64(holder.Process.Pid)}))
+	require.ErrorIs(t, r.RunLocked(t.Context(), OperationCreate, doNothing), errkind.WouldBlock)
+	require.NoError(t, holder.Process.Kill())
+	require.NoError(t, unix.Waitid(unix.P_PID, holder.Process.Pid, &unix.Siginfo{}, unix.WEXITED|unix.WNOWAIT, nil))
+	require.NoError(t, r.RunLocked(t.Context(), OperationCreate, doNothing))
 }
 
 func TestPausedBackupWritesNoManifestAfterAPrune(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -21,10 +20,9 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// A restore builds each snapshot's tree in turn, and last the current one, in a directory that only the caller can enter. That has
-// its own attributes for one commit at the end of each tree. Until the last, a hidden attribute marks it as unfinished.
+// A restore builds each snapshot's tree in turn, and last the current one, in a directory that only the caller can enter. A hidden
+// attribute marks that as unfinished. In the commit of a snapshot, a second one has the mode and the owner that the snapshot shows.
 const (
-	markerXattrName = "pumalo.restore"
 	// restoreAuthor tells the versions that a restore may replace from those that an administrator has saved meanwhile.
 	restoreAuthor = "backup-restore"
 	closedMode    = 0o700
@@ -40,7 +38,7 @@ type marker struct {
 
 func findMarker(root *version.Root) (found marker) {
 	for _, xattr := range root.Xattrs {
-		if xattr.Name == markerXattrName {
+		if xattr.Name == version.RestoreXattrName {
 			_ = json.Unmarshal(xattr.Value, &found) // A malformed one matches no restore.
 		}
 	}
@@ -49,8 +47,7 @@ func findMarker(root *version.Root) (found marker) {
 
 func (m marker) addTo(root *version.Root) {
 	value, _ := json.Marshal(m) // Numbers, bytes and strings always encode.
-	root.Xattrs = append(slices.Clip(root.Xattrs), version.Xattr{Name: markerXattrName, Value: value})
-	slices.SortFunc(root.Xattrs, func(a, b version.Xattr) int { return strings.Compare(a.Name, b.Name) })
+	root.AddXattr(version.RestoreXattrName, value)
 }
 
 // closeDirectory is a namespace.AttributeEdit.
@@ -71,7 +68,7 @@ func decodeTemplate(block []byte) (*version.Root, error) {
 		return nil, err
 	}
 	template.DropLineage()
-	template.Xattrs = slices.DeleteFunc(template.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == markerXattrName })
+	template.DropRestoreXattrs()
 	return template, nil
 }
 
@@ -265,12 +262,16 @@ func (s *Service) createSnapshot(ctx context.Context, opened session, template *
 	if err != nil {
 		return err
 	}
-	index, err := s.editTop(context.WithoutCancel(ctx), opened, func(credentials *namespace.Credentials, root *version.Root) error {
-		defer opened.marker.addTo(root)
-		return copyAttributes(template)(credentials, root)
-	})
-	if _, closeErr := s.editTop(context.WithoutCancel(ctx), opened, opened.marker.closeDirectory); err != nil || closeErr != nil {
-		return errors.Join(err, closeErr)
+	closed := *template
+	closed.Mode, closed.UID = closedMode, opened.marker.UID
+	closed.SetPastPermissions(template.Mode, template.UID)
+	opened.marker.addTo(&closed)
+	index, err := s.editTop(ctx, opened, copyAttributes(&closed))
+	if err == nil { // The commits between two trees stay private in the history too.
+		_, err = s.editTop(ctx, opened, opened.marker.closeDirectory)
+	}
+	if err != nil {
+		return err
 	}
 	release, err := s.Namespace.PinPastIndex(index)
 	if err != nil {

@@ -17,7 +17,9 @@ import (
 
 // getDisplacedIdentity returns that of a directory at the top of a restore. It has, named by their identities, the entries that the next
 // tree lacks or has elsewhere. So a moved file keeps its identity, whatever the order of the batches.
-func (s session) getDisplacedIdentity() id.Identity { return s.MapIdentity(nil) }
+func (s session) getDisplacedIdentity() id.Identity {
+	return version.NewDisplacedIdentity(s.MapIdentity(nil))
+}
 
 // getDisplacedName returns a name that no user can have given to a file of the backup.
 func (s session) getDisplacedName() string {

@@ -206,7 +206,7 @@ func (s *Service) loadDirectory(ctx context.Context, snapshot *tree.Snapshot, re
 		if err != nil {
 			return tree.Node{}, err
 		}
-		return tree.Node{Identity: identity, Pointer: pointer.Pointer{Version: id.Version(hash)}, Root: roots[0]}, nil
+		return tree.Node{Identity: identity, Pointer: pointer.Pointer{Version: id.Version(hash)}, Root: roots[0].GetPastRoot()}, nil
 	}
 	nodes, err := snapshot.LoadSurviving(ctx, []id.Identity{identity})
 	if err != nil {

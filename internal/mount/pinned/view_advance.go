@@ -190,7 +190,7 @@ func (v *View) listChangedNames(ctx context.Context, beforeVersion id.Version, a
 		return nil, false, err
 	}
 	// The inodes below a directory have its permissions in their namespace.PastEntry.
-	if !acl.HasSamePermissions(after, before) {
+	if !acl.HasSamePermissions(after.GetPastRoot(), before.GetPastRoot()) {
 		return nil, true, nil
 	}
 	err = v.fs.Tree.Versions.DiffEntries(ctx, before.Content, after.Content, func(before, after version.Entry) error {
