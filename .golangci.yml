@@ -234,6 +234,7 @@ linters:
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/process
         profile:
           files: ["**/internal/profile/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax

@@ -75,6 +75,14 @@ gocloud.dev imports gRPC, whose debug page uses `html/template`. That keeps the 
 A peer's growth is pages of the binary, which all processes of a machine share. `version` first took 24 ms instead of 16. The initializers of the SDK looked guilty, but the time was a garbage collection that their
 700 KB of allocations started. Suspending the collector during initialization gained nothing, because it ran right afterwards. Package `startup` instead doubles its first trigger, which by itself gave 17 ms.
 
+## Independent test
+
+An independent tester (a model) changed a tree at random through two mounts and the commands, with over 20 kinds of operation, and three concurrent writers during a third of the backups. It restored each backup and snapshot into a new cluster,
+and compared it with the tree at its commit. Some runs had a retention of 10 s, or killed the restore and its peer repeatedly. No run showed a difference, while a planted omission of ancestors from the feed's delta gave 124. Reading as an ordinary user did find
+[an exposure](bugs/backup-restore-reopens-revoked-files.md) and [a false denial](bugs/backup-restore-hides-deleted-files-from-users.md).
+
+In one run on a loaded machine, a directory of 200,000 tiny files took 2.2 s to back up, 0.8 s after one change, and 8.6 s to restore. After the S3 server was killed, `create` failed within 11 s and `restore` within 5 s, and both resumed.
+
 ## What remains
 
 - Each run loads the whole index: 3.6 s at ten million blocks, and minutes at 100 TB. A local cache of the table would remove that.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -33,6 +34,17 @@ type CreateOptions struct {
 //
 // If the cluster has lost some files, it stores the others, and returns the backup together with a *DamageError.
 func Create(ctx context.Context, peer *client.Client, destination Destination, options CreateOptions) (Info, error) {
+	for {
+		if info, err := createOnce(ctx, peer, destination, options); !errors.Is(err, errPurged) {
+			return info, err
+		}
+	}
+}
+
+// errPurged makes Create start again at a later commit index, whose tree lacks the purged files.
+var errPurged = errors.New("a purge may have erased files during the backup")
+
+func createOnce(ctx context.Context, peer *client.Client, destination Destination, options CreateOptions) (Info, error) {
 	c := &creator{CreateOptions: options, peer: peer.GetBackupConnection(), manifest: &backuppb.Manifest{}}
 	if err := c.peer.Call(ctx, backuppb.DescribeClusterMethod, &backuppb.PathRequest{Path: []byte(cmp.Or(options.Path, "/"))}, c.manifest); err != nil {
 		return Info{}, err
@@ -78,6 +90,12 @@ func (c *creator) pinTree(ctx context.Context, treePath string, index uint64) (*
 	return pinned, c.peer.Call(ctx, backuppb.PinTreeMethod, &backuppb.PathRequest{Path: []byte(treePath), CommitIndex: index}, pinned)
 }
 
+// describeCluster returns the snapshots and the time of the last purge as they are now.
+func (c *creator) describeCluster(ctx context.Context) (*backuppb.Manifest, error) {
+	current := &backuppb.Manifest{}
+	return current, c.peer.Call(ctx, backuppb.DescribeClusterMethod, &backuppb.PathRequest{Path: []byte("/")}, current)
+}
+
 func (c *creator) createLocked(ctx context.Context, store *repository.Repository, lock *repository.Lock) error {
 	manifests, _, err := store.ListManifests(ctx)
 	if err != nil {
@@ -104,6 +122,13 @@ func (c *creator) createLocked(ctx context.Context, store *repository.Repository
 	}
 	if err := c.writer.Finish(ctx); err != nil {
 		return err
+	}
+	if c.damage.countFiles() > 0 {
+		if current, err := c.describeCluster(ctx); err != nil {
+			return err
+		} else if current.PurgeUnixNano != c.manifest.PurgeUnixNano {
+			return errPurged
+		}
 	}
 	c.manifest.AddedBytes, c.manifest.LostFileCount = c.writer.WrittenBytes.Load(), c.damage.countFiles()
 	if err := store.PutManifest(ctx, lock, c.manifest); err != nil {
@@ -169,9 +194,9 @@ func (c *creator) storeSnapshot(ctx context.Context, snapshot *backuppb.Snapshot
 	} else if errkind.Of(err) != errkind.Expired {
 		return nil, err
 	}
-	var current backuppb.Manifest
-	if err := c.peer.Call(ctx, backuppb.DescribeClusterMethod, &backuppb.PathRequest{Path: []byte("/")}, &current); err != nil {
-		return nil, err
+	current, describeErr := c.describeCluster(ctx)
+	if describeErr != nil {
+		return nil, describeErr
 	}
 	if slices.ContainsFunc(current.Snapshots, func(other *backuppb.Snapshot) bool {
 		return other.Name == snapshot.Name && other.CreateUnixNano == snapshot.CreateUnixNano

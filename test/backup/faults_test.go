@@ -3,10 +3,12 @@ package backup
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/client/backup"
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
@@ -135,4 +137,17 @@ func TestPurgeNamesBackupsAndLaterOnesLackTheContent(t *testing.T) {
 	require.Contains(t, plan, second.ID)
 	require.NotContains(t, plan, first.ID)
 	sh.AssertOutput(`pumalo snapshot delete review; pumalo backup restore $D /copy >/dev/null; ls $A/.pumalo/at/review/copy/show/old`, "kept")
+}
+
+func TestPurgeDuringABackupIsNotReportedAsLoss(t *testing.T) {
+	cluster, sh := startCluster(t, smallCluster)
+	// The file has more data than the concurrent transfers, so some of its blocks are read after the first report of progress.
+	sh.MustRun(`echo kept >$A/kept; head -c 64M /dev/urandom >$A/leak`)
+	purge := sync.OnceValue(sh.NewCommand(`pumalo purge /leak --accept-data-loss --yes`).Run)
+	info, err := backup.Create(t.Context(), cluster.Connect("peer1"), backup.Destination{Name: sh.Directory + "/destination", KeyFile: sh.Directory + "/key"},
+		backup.CreateOptions{OnProgress: func(_, _ int64) { _ = purge() }})
+	require.NoError(t, purge())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, info.FileCount)
+	sh.AssertOutput(`pumalo backup verify $D >/dev/null; ls destination/manifests | wc -l`, "1")
 }
