@@ -381,3 +381,7 @@ The first crowd took 23.1/33.6 beside TCP's 18.3/22.1, and 13.4 CPU seconds for 
 ## Less CPU time and a ring that avoids slow members, on 245 machines
 
 The questions: does the leader hand over on real stolen time, and without flapping? What do pooled buffers, less spinning and grouped saves give the starved machines, which are the p99? Where is the owner's ceiling now?
+
+## One render node on a real link
+
+The questions for 32 machines: does a feature shot fill a real link, how fast is its next frame from a real disk, and how close is a crowd to plain TCP when only the cores limit it?
