@@ -382,6 +382,63 @@ The first crowd took 23.1/33.6 beside TCP's 18.3/22.1, and 13.4 CPU seconds for 
 
 The questions: does the leader hand over on real stolen time, and without flapping? What do pooled buffers, less spinning and grouped saves give the starved machines, which are the p99? Where is the owner's ceiling now?
 
+Each figure is one run, of median/p90/p99/slowest seconds. The builds ran on different clusters, and **ebd8e3f had the quieter hosts**: its first 90% lost 5% of their CPU time in the peak, against 10%. So the gain is not all the code's. No call failed, and no answer was wrong.
+
+| | Limit | d4a30f0 | ebd8e3f |
+|---|---|---|---|
+| First crowd: layers | 0.2 | 1.8/2.4/3.8/4.6 | 1.4/1.7/3.8/4.7 |
+| Its textures | 8.8 | 12.8/13.8/22.7/23.1 | 11.3/11.9/19.2/19.6 |
+| **Its whole load** | **17.2** | **23.1/23.5/33.6/35.9** | **20.3/20.4/27.3/28.8** |
+| Plain TCP | 17.2 | 18.3/19.2/22.1/22.8 | 18.3/19.1/20.5/22.2 |
+| Over the shot: the busiest sender; the median receiver | 1; 1 | 1.41; 1.06 | 1.18; 1.02 |
+| The peer's CPU seconds for a GiB | 2.3 | 13.4 | 8.4 |
+| Peak with 14,850 saves a second, cold tasks: layers | 0.2 | 1.8/3.3/7.2/9.0 | 1.4/2.0/3.6/5.7 |
+| Their textures | 1.5 | 5.4/9.4/16.8/24.5 | 4.2/5.7/12.4/19.9 |
+| **Their whole load** | **3.6** | **7.2/11.4/21.5/28.8** | **5.7/7.5/14.9/21.1** |
+| Its frames | 0.05 | 1.0/1.5/2.4/2.6 | 0.44/0.66/1.07/1.9 |
+| Its saves | 0.004 | 0.091/0.25/0.77/4.2 | 0.024/0.085/0.26/2.8 |
+| Farm: all tasks; cold ones | 3.6 | | 4.6/6.2/14.1/17.7; 4.7/6.4/14.1/17.7 |
+| 30,000 saves a second, median/p99 | 0.004 | Above | 0.024/0.13, 0.029/0.11 |
+| 59,400 | 0.005 | | 0.035/0.22/1.09/6.7 |
+| Frames alone, a second; their p99 | | 332, 786; 5.4, 0.67 | 948, 917; 0.60, 0.55 |
+
+| ebd8e3f, % | Crowd: first 90% | Last 1% | Peak: first 90% | Last 1% | Farm: first 90% | Last 1% |
+|---|---|---|---|---|---|---|
+| Of the cores: the peer | 19 | 16-19 | 17 | 18-21 | 14 | 14-17 |
+| The task | 9 | 9-10 | 6 | 6-7 | 4 | 3-4 |
+| The kernel and tunnel | 31 | 9-15 | 16 | 4-7 | 16 | 5-11 |
+| Stolen | 5 | 50-57 | 5 | 30-60 | 6 | 50-60 |
+| Idle, also while a read waits | 36 | 7-8 | 56 | 9-40 | 61 | 15-21 |
+| Of the link: receiving | 86 | 61-64 | 19 | 14-19 | 31 | 16-27 |
+| Of the disk | 4 | 8-10 | 11 | 18-29 | 3 | 6-9 |
+
+One leader handed over during the peak. The crowd's first 90% are within 12% of plain TCP, and its last 1% have no idle core.
+
+**The peak's p99 is no longer the saves' doing**: the farm alone has the same. Its slowest machines still have idle time, and spend 12 s on textures. A task waits for about 1,300 tiles in sequence, each with several wake-ups of a core, and such a host
+delays every wake-up. We infer that from these shares, and have no trace from such a machine.
+
 ## One render node on a real link
 
 The questions for 32 machines: does a feature shot fill a real link, how fast is its next frame from a real disk, and how close is a crowd to plain TCP when only the cores limit it?
+
+The build is 18c2d89. There was no wrong answer.
+
+| 32 peers with four cores and unlimited links; median/p99 seconds | First | Second | Third |
+|---|---|---|---|
+| Crowd | 5.6/12.0 | 5.3/9.4 | 5.5/15.1 |
+| Plain TCP | 5.3/9.8 | 5.4/8.1 | 6.4/8.8 |
+| The peer's CPU seconds for a GiB | 6.8 | 6.6 | 7.6 |
+
+The median is at plain TCP's, where 62e90e5 took 1.6 times that. The p99 is the one slowest machine.
+
+| One reader with a link of 2 Gbit/s; seconds | The mount | `pumalo run` | Limit |
+|---|---|---|---|
+| Four cores, 6 GB, of which 94% is remote: cold | 27.5 | 24.6 | 22.6 |
+| Its next two frames; the share that they fetch | 17.8, 17.9; 60-63% | 18.1, 19.5; 65% | |
+| Eight cores, 2.5 GB, of which 86% is remote: cold | 15.0 | 8.9 | 8.6 |
+| Its next three frames, median/slowest; they fetch nothing | 3.3/4.4 | 1.8/2.4 | ext4 on that disk: 0.67 |
+
+- The first reader's disk had room for a cache of only 2 GB, which we had not planned. We also gave its benchmark wrong directories to evict, which it reported as errors, so its next frames could use the page cache.
+- A cold frame fills the link, except for the mount's 15.0 s. That was the first load after the shot had been written, and we did not trace it.
+- **The next frame takes 2.6-4.9 times ext4's time**, where one shared machine had shown 1.4-2.2. This virtual disk reads 3.7 GB/s, and the peer verifies and copies each byte on the task's cores.
+- **Writing a 6 GB shot through a mount took 94 and 169 s**, with two writers at once. Its 11,000 files are the likely cause.
