@@ -439,6 +439,10 @@ The median is at plain TCP's, where 62e90e5 took 1.6 times that. The p99 is the 
 | Its next three frames, median/slowest; they fetch nothing | 3.3/4.4 | 1.8/2.4 | ext4 on that disk: 0.67 |
 
 - The first reader's disk had room for a cache of only 2 GB, which we had not planned. We also gave its benchmark wrong directories to evict, which it reported as errors, so its next frames could use the page cache.
-- A cold frame fills the link, except for the mount's 15.0 s. That was the first load after the shot had been written, and we did not trace it.
-- **The next frame takes 2.6-4.9 times ext4's time**, where one shared machine had shown 1.4-2.2. This virtual disk reads 3.7 GB/s, and the peer verifies and copies each byte on the task's cores.
+- A cold frame fills the link, except for the mount's 15.0 s, during whose run the host stole 42% of the reader's CPU time. It stole 10% during `pumalo run`, and 2% during ext4's.
+- **The next frame takes 2.6-4.9 times ext4's time**, where one shared machine had shown 1.4-2.2. This virtual disk reads 3.7 GB/s. Of the peer's 2-3 CPU seconds for a GiB, half read its disk into new pages, 15% are the replies to the kernel, and 10% the hash. [`O_DIRECT` lost](disk-cache.md) on the shared machine.
 - **Writing a 6 GB shot through a mount took 94 and 169 s**, with two writers at once. Its 11,000 files are the likely cause.
+
+## Cloud nodes on 125 machines
+
+The question: how soon have peers without storage joined and loaded a shot over real links, and what does the silent loss of a fifth of them cost the others? This is a quarter of the studio's 200 and 295.

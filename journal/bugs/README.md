@@ -161,6 +161,8 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [`import` and `export` skipped a changed file of equal size and modification time](transfer-skips-changed-file.md) |
 | 1 | [A file on absent substitutes counted as lost, and `rm -r` removed it as such](unreachable-block-counts-as-lost.md) |
 | 1 | [A new block was lost although its holders failed two seconds apart](urgent-archiving-loses-a-race.md) |
+| 2 | [While a restore replayed a snapshot, users could read files to which they had since lost access](backup-restore-reopens-revoked-files.md) |
+| 2 | [Users could not read a restored snapshot's files that had since been deleted or saved by rename](backup-restore-hides-deleted-files-from-users.md) |
 | 2 | [Just after a peer had started, a block that only the archive had was reported as nonexistent](archived-block-counts-as-lost-after-start.md) |
 | 2 | [`ring backup` to a symbolic link replaced the link, and left its target outdated](backup-replaces-symbolic-link.md) |
 | 2 | [A directory's batcher returned a purged small file by its version ID](batcher-caches-a-purged-root.md) |
@@ -293,6 +295,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`warm` could put purged blocks on a disk that had been swept](warm-keeps-purged-blocks.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
 | 2 | [A size of 0 selected the default, and `~` in a path made a directory of that name](zero-size-selects-the-default.md) |
+| 3 | [A backup that overlapped a purge reported the purged files as lost, and advised restoring them](backup-reports-purged-files-as-lost.md) |
+| 3 | [`backup prune` failed on a full disk, and advised running `backup prune`](backup-prune-fails-on-a-full-disk.md) |
+| 3 | [A backup silently left out any directory whose name started with `.pumalo-partial-copy-`](backup-omits-directory-with-staging-prefix.md) |
+| 3 | [A killed backup command kept its lock until its parent had waited for it](backup-lock-outlives-a-killed-process.md) |
 | 3 | [For over ten minutes after three holders had died, `fsck` listed no file although their loss was accepted](accepted-loss-applies-late.md) |
 | 3 | [One always-on peer that failed at night made up to two thirds of the files unreadable](always-on-peer-fails-at-night.md) |
 | 3 | [Shrinking the ring to one voter could hang `ring backup`](backup-hangs-after-shrinking-to-one-voter.md) |
