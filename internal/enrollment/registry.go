@@ -209,15 +209,17 @@ func repeatRevocations(ctx context.Context, ring pointer.Ring, knownKeys, listed
 	if err != nil || len(missingKeys) == 0 {
 		return err
 	}
-	records, err := ring.ListRecords(ctx, enrolledPrefix, false)
-	if err != nil {
-		return err
-	}
 	var writes []pointer.RecordWrite
-	for _, record := range records {
-		if node, _ := decodeNode(record, false); missingKeys[string(node.PublicKey)] {
-			writes = append(writes, planRevocation(node, record)...)
-			delete(missingKeys, string(node.PublicKey))
+	for _, prefix := range []string{enrolledPrefix, storagelessPrefix} {
+		records, err := ring.ListRecords(ctx, prefix, false)
+		if err != nil {
+			return err
+		}
+		for _, record := range records {
+			if node, _ := decodeNode(record, false); missingKeys[string(node.PublicKey)] {
+				writes = append(writes, planRevocation(node, record)...)
+				delete(missingKeys, string(node.PublicKey))
+			}
 		}
 	}
 	for key := range missingKeys { // These were enrolled after the backup, and registerNode may record them meanwhile.

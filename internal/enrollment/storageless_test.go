@@ -139,3 +139,19 @@ func TestStoragelessPeerHoldsTheFormatLevelBackOnlyWhileItRuns(t *testing.T) {
 		require.EqualValues(t, pki.MaxFormatLevel, level)
 	})
 }
+
+func TestRepeatedRevocationEndsTheEnrollmentOfAStoragelessPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ring := ringtest.Start(t, ringtest.Options{}).NewClient(nil)
+		node := Node{Name: "cloud1", Role: rpc.RolePeer, PublicKey: pki.GetPublicKey(pki.GenerateKey()), Expiry: getStoragelessExpiry(testLifetime)}
+		require.NoError(t, registerNode(t.Context(), ring, node, true))
+		require.NoError(t, repeatRevocations(t.Context(), ring, [][]byte{node.PublicKey}, nil))
+		enrolled, err := ListStoragelessNodes(t.Context(), ring)
+		require.NoError(t, err)
+		require.Empty(t, enrolled)
+		revoked, err := ListNodes(t.Context(), ring, true)
+		require.NoError(t, err)
+		require.Len(t, revoked, 1)
+		require.Equal(t, node.Name, revoked[0].Name)
+	})
+}
