@@ -63,6 +63,32 @@ The limit is 29 shots over 50 senders, 4.9 s. The others are no slower after a l
 The holders copied nothing in 11 of the 15 runs. In the others they copied 0.7 to 53 KB, the most in a run without a loss. Where the counters were read separately,
 those were hand-overs of the savers' substitute copies, and nothing was pulled.
 
-A zone cuts what the holders send from 13 shots to 3.5 to 4.7, and the limit is then 7 s, as the 30 send the rest. The measured 17 s and the four copies, where one would do, are not explained.
+A zone cuts what the holders send from 13 shots to 3.5 to 4.7, and the limit is then 7 s, as the 30 send the rest. The next section examines the measured 17 s.
 
 1,000 `pumalo join` processes with one token took 1.3, 1.2 and 1.2 s on three members.
+
+## A zone without holders
+
+A reader doubles its spread at each decline, and halves it at each block. In one zone a block has six first copies, so the spread settles. A holder in another zone declines
+every reader but the first, so the spread rose towards its limit of a minute. No block was then requested before it was due, which disabled the read-ahead.
+
+Answers from another zone now raise the spread to at most 50 ms times the crowd's peak request count, or to 0.75 s. The table is from `TestEventModel` with
+`-no-storage N -readers N -no-storage-zone -shot-mib 384`, one seed. Each cell has the load's p99 in seconds, and the shots that enter the zone. The columns are readers and `-window-mib`.
+
+| | 8, 24 | 8, 64 | 30, 24 | 30, 64 | 120, 24 | 120, 64 |
+|---|---|---|---|---|---|---|
+| No zone | 6.7 | 6.6 | 9.1 | 7.8 | 10.2 | 8.7 |
+| Before | 42.6, 1.13 | 30.7, 1.17 | 31.2, 1.34 | 21.2, 1.58 | 25.2, 1.50 | 10.3, 1.13 |
+| **A limit that follows the request count** | 9.3, 1.12 | 9.1, 1.13 | 13.6, 1.90 | 9.9, 1.96 | 10.9, 1.16 | 10.1, 1.77 |
+| A limit of 3 s | 20.2, 1.52 | 13.1, 1.82 | 16.7, 1.85 | 11.0, 1.80 | 11.0, 1.16 | 10.2, 1.61 |
+| A limit of 1 s | 10.1, 1.28 | 8.2, 1.11 | 13.8, 1.86 | 10.4, 1.93 | 14.1, 1.98 | 10.6, 1.72 |
+| No limit; halve the spread if a block becomes due unrequested | 42.2, 1.14 | 40.2, 1.14 | 17.0, 1.85 | 13.2, 1.78 | 12.8, 1.41 | 10.1, 1.26 |
+| No limit; quarter it at the decline of a due block | 41.0, 1.17 | 23.5, 1.17 | 23.3, 1.69 | 18.0, 1.89 | 24.2, 1.93 | 10.1, 1.14 |
+| A limit of 0.6 s only for a block's first request | 31.7, 1.42 | 13.0, 1.91 | 17.2, 1.96 | 14.9, 2.05 | 17.4, 1.87 | 13.4, 1.91 |
+| A limit of 1 s; holders do not relieve busy sources | 18.3, 1.15 | 8.8, 1.13 | 9.3, 1.13 | 9.0, 1.14 | 13.4, 1.78 | 10.6, 1.77 |
+
+The cost is up to 0.65 more shots on the link between the zones, and in the last column that gains nothing. Two zones that both have holders are unchanged: 10.1 s and 0.12 shots.
+
+Real processes gain much less. Ten peers with `serve_rate = "60MB/s"` loaded 512 MiB from twelve, on one machine at a load average of 140 to 230. In alternation, the median load took
+31.2, 32.2, 30.3 s before, and 24.6, 27.3, 24.4 s after. Without a zone it took 9.7 s. The holders sent 1.9 to 2.6 shots in both versions, and 7.6 without a zone.
+[The remainder](bugs/zone-without-holders-loads-slowly.md) is open. Two guesses at it were wrong: departed readers that the holders still name, and a small memory cache.

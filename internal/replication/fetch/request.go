@@ -50,7 +50,7 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 		}
 	}
 	if err == nil && request.Reader != nil {
-		c.swarm.recordHolderAnswer(declined, target.mode, request, response)
+		c.swarm.recordHolderAnswer(declined, target, request, response)
 	}
 	return deferred, err
 }

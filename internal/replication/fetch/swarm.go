@@ -249,15 +249,15 @@ func (d *swarmDriver) recordResult(l *load, mode replicationpb.FetchMode) {
 	})
 }
 
-// recordHolderAnswer takes over the loads that a holder has declined to a request in mode.
-func (d *swarmDriver) recordHolderAnswer(declined []*load, mode replicationpb.FetchMode, request *replicationpb.FetchRequest,
+// recordHolderAnswer takes over the loads that the holder of target has declined.
+func (d *swarmDriver) recordHolderAnswer(declined []*load, target fetchTarget, request *replicationpb.FetchRequest,
 	response *replicationpb.FetchResponse,
 ) {
 	if isTileRequest(request) && len(declined) == 0 {
 		return // The readers of one tile seldom have the next.
 	}
 	table := d.client.Peers
-	demand := swarm.Demand{RequestCount: int(response.RecentRequestCount)}
+	demand := swarm.Demand{RequestCount: int(response.RecentRequestCount), IsRemote: target.source.Zone != table.Self.Zone}
 	demand.Readers = slices.DeleteFunc(sliceutil.Map(response.Readers, table.DecodeOptionalPeer), func(reader *peers.Peer) bool {
 		return reader == nil || reader == table.Self || table.IsDown(reader)
 	})
@@ -269,7 +269,7 @@ func (d *swarmDriver) recordHolderAnswer(declined []*load, mode replicationpb.Fe
 		d.scheduler.RecordHolderAnswer(now, len(declined) > 0, demand)
 		for _, l := range declined {
 			need := l.need
-			if mode == replicationpb.ModeAwaited {
+			if target.mode == replicationpb.ModeAwaited {
 				need = swarm.Need{Urgency: swarm.Awaited}
 			}
 			d.addWant(now, l, need, true)

@@ -80,7 +80,7 @@ func (m *machine) compute(cost time.Duration) (endTime time.Duration) {
 }
 
 func (m *machine) getLinkDuration(size int) time.Duration {
-	return time.Duration(float64(size) / (linkBytesPerSecond * m.linkSpeed) * float64(time.Second))
+	return time.Duration(float64(size) / (*linkRate * m.linkSpeed) * float64(time.Second))
 }
 
 // sendRequest is sendMessage on a connection that m dials at its first use.

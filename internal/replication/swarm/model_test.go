@@ -31,6 +31,7 @@ const (
 var (
 	flagSettings   modelSettings
 	limitsDownlink = flag.Bool("limit-downlink", false, "limit what a peer receives, and not only what it sends")
+	linkRate       = flag.Float64("link-rate", linkBytesPerSecond, "bytes that a peer sends in a second")
 	messageCost    = flag.Duration("message-cost", 200*time.Microsecond, "processor time of a message, at each end")
 	gibibyteCost   = flag.Duration("gibibyte-cost", 9*time.Second, "processor time of a GiB, at each end")
 	readCost       = flag.Duration("read-cost", 7*time.Second, "processor time in which a task reads a GiB through the mount")
@@ -42,7 +43,8 @@ var (
 type modelSettings struct {
 	seed                                                        uint64
 	peerCount, readerCount, zoneCount, shotMiB                  int
-	farmRoundCount                                              int
+	farmRoundCount, storagelessCount                            int
+	hasStoragelessZone                                          bool
 	stolenShare, stolenSigma, slowProcessorShare, slowLinkShare float64
 }
 
@@ -51,6 +53,8 @@ func init() {
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the model")
 	flag.IntVar(&s.peerCount, "peers", 0, "number of peers in TestEventModel; 0 skips that test")
 	flag.IntVar(&s.readerCount, "readers", 0, "number of peers that read; 0 is all")
+	flag.IntVar(&s.storagelessCount, "no-storage", 0, "number of the first peers that hold no blocks")
+	flag.BoolVar(&s.hasStoragelessZone, "no-storage-zone", false, "the peers that hold no blocks have a zone of their own")
 	flag.IntVar(&s.zoneCount, "zones", 1, "number of zones, each of which sends the others at most 2 Gbit/s")
 	flag.IntVar(&s.shotMiB, "shot-mib", 1024, "size of a shot's textures and caches")
 	flag.IntVar(&s.farmRoundCount, "farm-rounds", 0, "sparse tasks that each reader starts, 15 s apart; 0 runs a crowd")
@@ -75,12 +79,16 @@ type model struct {
 
 func runModel(t *testing.T, s modelSettings) *model {
 	m := &model{modelSettings: s, random: rand.New(rand.NewPCG(s.seed, 0)), byPeer: map[*peers.Peer]*modelPeer{}, byKey: map[swarm.Key]*block{}}
-	zoneUplinks := make([]resource, s.zoneCount)
+	zoneUplinks := make([]resource, s.zoneCount+1)
 	for index := range s.peerCount {
-		m.addPeer(index%s.zoneCount, &zoneUplinks[index%s.zoneCount])
+		zone := index % s.zoneCount
+		if s.hasStoragelessZone && index < s.storagelessCount {
+			zone = s.zoneCount
+		}
+		m.addPeer(zone, &zoneUplinks[zone])
 	}
 	for range 4096 {
-		m.buckets = append(m.buckets, sliceutil.Map(m.random.Perm(s.peerCount)[:3], func(index int) *modelPeer { return m.peers[index] }))
+		m.buckets = append(m.buckets, sliceutil.Map(m.random.Perm(s.peerCount - s.storagelessCount)[:3], func(index int) *modelPeer { return m.peers[s.storagelessCount+index] }))
 	}
 	shots, zipf, runningCount := [][]*file{m.newShot()}, rand.NewZipf(m.random, 1.1, 1, farmShotCount-1), 0
 	for s.farmRoundCount > 0 && len(shots) < farmShotCount {
@@ -184,7 +192,7 @@ func (m *model) String() string {
 	fmt.Fprintf(&line, "; the slowest sent %.2f", float64(slowest.peer.sentBytes)/float64(slowest.readBytes))
 	slices.Sort(m.queueDelays)
 	fmt.Fprintf(&line, "; uplink queue p90 %s, p99 %s", m.queueDelays[len(m.queueDelays)*9/10].Round(time.Millisecond), m.queueDelays[len(m.queueDelays)*99/100].Round(time.Millisecond))
-	if m.zoneCount > 1 {
+	if m.zoneCount > 1 || m.hasStoragelessZone {
 		fmt.Fprintf(&line, "; %.2f shots enter a zone", m.getCrossingShare())
 	}
 	return line.String()
@@ -204,4 +212,15 @@ func TestCrowdSharesItsLoadAndEachBlockEntersAZoneOnce(t *testing.T) {
 	require.Less(t, m.getPercentile(100, func(k *task) float64 { return float64(k.peer.sentBytes) / float64(k.readBytes) }), 1.35)
 	require.Less(t, m.getPercentile(100, func(k *task) float64 { return float64(k.peer.receivedBytes) / float64(k.readBytes) }), 1.07)
 	require.Less(t, m.getCrossingShare(), 0.25, "an eighth of the blocks have no holder in a zone")
+}
+
+func TestCrowdInAZoneWithoutHoldersKeepsItsReadAhead(t *testing.T) {
+	settings := modelSettings{seed: 1, peerCount: 28, readerCount: 8, storagelessCount: 8, zoneCount: 1, shotMiB: 512}
+	getLoadSeconds := func(k *task) float64 { return slices.Max(k.endTimes[:]).Seconds() }
+	secondsWithoutZone := runModel(t, settings).getPercentile(100, getLoadSeconds)
+	settings.hasStoragelessZone = true
+	m := runModel(t, settings)
+	t.Log(m)
+	require.Less(t, m.getPercentile(100, getLoadSeconds), 2*secondsWithoutZone, "simulated seconds")
+	require.Less(t, m.getCrossingShare(), 1.5)
 }

@@ -38,6 +38,8 @@ type Demand struct {
 	Readers []*peers.Peer
 	// RequestCount is the most requests that one of the blocks has had within about demandTimeConstant.
 	RequestCount int
+	// IsRemote is set if the holder is in another zone than the sender.
+	IsRemote bool
 }
 
 // Popularity is a holder's record of who has requested its blocks. A block takes over the slot of another. It is safe
@@ -126,6 +128,6 @@ func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwait
 	if isDeclined = hasOtherReader && servedCount >= seedCount; !isDeclined {
 		block.servedZones = append(block.servedZones, reader.Zone)
 	}
-	demand.Readers = named
+	demand.Readers, demand.IsRemote = named, reader.Zone != p.zone
 	return isDeclined
 }

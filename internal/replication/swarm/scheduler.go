@@ -360,7 +360,7 @@ func (s *Scheduler[Item]) getNextLateTime() time.Duration {
 
 // RecordHolderAnswer learns from an answer of a holder, which may have declined blocks and named readers of them.
 func (s *Scheduler[Item]) RecordHolderAnswer(now time.Duration, hasDeclined bool, demand Demand) {
-	s.crowd.recordAnswer(now, hasDeclined, demand.RequestCount)
+	s.crowd.recordAnswer(now, hasDeclined, demand)
 	for _, reader := range demand.Readers {
 		available := s.neighbors.getSources(now) & s.neighbors.getAvailable(now)
 		if hasDeclined || available.count() < minAvailableSourceCount {

@@ -12,6 +12,10 @@ import (
 const (
 	minSpread = 100 * time.Millisecond
 	maxSpread = time.Minute
+	// A holder in another zone declines every reader of a block but the first, so its answers alone would raise the spread
+	// until no block is requested before it is due. They raise it to at most remoteSpreadPerRequest times the crowd's peak
+	// request count, or to minRemoteSpreadLimit.
+	remoteSpreadPerRequest, minRemoteSpreadLimit = 50 * time.Millisecond, 750 * time.Millisecond
 	// A block with minCrowdRequestCount recent requests at one holder shows a crowd, before any is declined. The spread then
 	// starts at spreadPerRequest for each.
 	minCrowdRequestCount = 4
@@ -44,6 +48,7 @@ type crowd struct {
 	spread, endTime  time.Duration
 	isLarge          bool
 	quietAnswerCount int
+	peakRequestCount int // the highest Demand.RequestCount since the spread was zero
 	// seedLimit bounds the blocks at holders for which no program waits. Each costs a connection, and few are needed.
 	seedLimit int
 }
@@ -62,7 +67,11 @@ func (c *crowd) getSeedLimit(now time.Duration) int {
 	return c.seedLimit
 }
 
-func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, requestCount int) {
+func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, demand Demand) {
+	requestCount := demand.RequestCount
+	if c.getSpread(now) == 0 || requestCount > c.peakRequestCount {
+		c.peakRequestCount = requestCount
+	}
 	isHot := hasDeclined || requestCount >= minCrowdRequestCount
 	c.isLarge = c.isLarge && c.getSpread(now) > 0 || requestCount >= largeCrowdRequestCount
 	switch c.seedLimit = c.getSeedLimit(now); {
@@ -76,7 +85,11 @@ func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, requestCount i
 	c.spread, c.quietAnswerCount = c.getSpread(now), c.quietAnswerCount+1
 	switch {
 	case isHot:
-		c.spread, c.endTime = min(max(2*c.spread, minSpread, time.Duration(requestCount)*spreadPerRequest), maxSpread), now+crowdLifetime
+		limit := maxSpread
+		if demand.IsRemote {
+			limit = max(c.spread, minRemoteSpreadLimit, min(time.Duration(c.peakRequestCount)*remoteSpreadPerRequest, maxSpread))
+		}
+		c.spread, c.endTime = min(max(2*c.spread, minSpread, time.Duration(requestCount)*spreadPerRequest), limit), now+crowdLifetime
 		c.quietAnswerCount = 0
 	case c.spread/2 >= minSpread:
 		c.spread /= 2
