@@ -41,8 +41,12 @@ func ReadStatus(threadID uint32) (Status, error) {
 	}
 	pending := (parseField(text, "SigPnd", 16) | parseField(text, "ShdPnd", 16)) &^ parseField(text, "SigBlk", 16)
 	status.IsTerminating = pending&terminationSignals != 0
-	// The kernel turns a fatal signal into SIGKILL. A thread that is exiting already has no memory.
-	status.IsKilled = pending&(1<<(unix.SIGKILL-1)) != 0 && findField(text, "VmSize") != ""
+	// The kernel turns a fatal signal into SIGKILL, unless it dumps core or another signal is pending. A tracer can suppress any other.
+	fatalSignals := uint64(1 << (unix.SIGKILL - 1))
+	if parseField(text, "TracerPid", 10) == 0 {
+		fatalSignals = terminationSignals &^ (parseField(text, "SigCgt", 16) | parseField(text, "SigIgn", 16))
+	}
+	status.IsKilled = pending&fatalSignals != 0 && findField(text, "VmSize") != "" // A thread that is exiting already has no memory.
 	return status, nil
 }
 

@@ -56,6 +56,25 @@ func TestProcessLifetime(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
+// A stopped process, like one with another pending signal, keeps SIGTERM pending and gets no SIGKILL in its place.
+func TestOnlyAnUnhandledPendingSignalIsFatal(t *testing.T) {
+	for action, isFatal := range map[string]bool{"-": true, "true": false} {
+		child := exec.Command("sh", "-c", "trap "+action+" TERM; kill -STOP $$; true")
+		require.NoError(t, child.Start())
+		t.Cleanup(func() {
+			require.NoError(t, child.Process.Kill())
+			require.Error(t, child.Wait())
+		})
+		_, err := syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil)
+		require.NoError(t, err)
+		require.NoError(t, child.Process.Signal(syscall.SIGTERM))
+		status, err := ReadStatus(uint32(child.Process.Pid))
+		require.NoError(t, err)
+		require.True(t, status.IsTerminating)
+		require.Equal(t, isFatal, status.IsKilled, "trap %s", action)
+	}
+}
+
 func TestFailingExitIsNoKill(t *testing.T) {
 	child := exec.Command("sh", "-c", "exit 137")
 	require.NoError(t, child.Start())

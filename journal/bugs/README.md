@@ -313,6 +313,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [The client lost its open files and transfers at a restart of the peer, and leaked handles of canceled calls](client-loses-or-leaks-handles.md) |
 | 3 | [A disk image of a running peer that kept its `address` went unnoticed](clone-with-the-same-address-goes-unnoticed.md) |
 | 3 | [Two running peers with one key went unnoticed](cloned-peer-goes-unnoticed.md) |
+| 3 | [A `close` that waited for the cluster ignored a fatal signal after a handled one](close-ignores-a-fatal-signal-after-a-handled-one.md) |
 | 3 | [The commands did not follow a symlink into `.pumalo/at/`](commands-miss-symlink-into-the-past.md) |
 | 3 | [The loser of two concurrent deletions of a snapshot exited with code 3 instead of 5](concurrent-snapshot-deletion-exits-3.md) |
 | 3 | [`conflicts PATH` missed conflicts when either path had a symlink](conflicts-path-through-symlink.md) |
