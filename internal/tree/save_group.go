@@ -99,7 +99,9 @@ func (c *Change) steerRoot(drafted *draft) {
 	if t.AllowsNonces != nil && t.AllowsNonces() && (isContended || isOverwrite && t.saveGroups.recordOverwrite()) {
 		root.Nonce = 1
 		root.Nonce = t.Blocks.FindNonce(root.Encode())
-		c.isSteered = isOverwrite && root.Nonce != 0
+		if isOverwrite { // The drafts of a large batch are stored in parallel.
+			c.isSteered = root.Nonce != 0
+		}
 	}
 }
 
