@@ -106,3 +106,20 @@ On a quiet machine it had risen from 20-23 ms at 62e90e5 to 26-34. One cause is 
 
 Without the feed the old code had 2.7-4.2 and 7.1-8.3, so the feed is a small part. **Whether this closes the gap is not shown.** At a load average of 75-96, `bench ring` could not tell the builds apart before that change:
 62e90e5 had 100, 28 and 30 ms, d4a30f0 had 30, 33 and 31, and the build with handovers 29, 36 and 31, at 224,000, 184,000 and 199,000 commits a second against d4a30f0's 172,000, 189,000 and 170,000.
+
+## An independent test
+
+An independent tester (a model) ran real processes on one shared machine, with the nodes' data in memory. Recording clients used names, attributes, appends, locks and exclusive creates, beside `bench saves`. `SIGSTOP` stopped a slow member for 10-40 ms at a time, about 70% of the time.
+The checker reported each of 11 planted errors.
+
+| Faults | Result |
+|---|---|
+| 15 handovers. In 11 the successor was killed within 60 ms: alone, with the leader, or losing its disk. In 4 a peer was reloaded | 22,682 events, no violation |
+| 10 times, the leader and the only follower in sync were killed while three were slow. The leader returned with its disk, an old one or none | 17,669 events, no violation |
+| Rolling upgrades from d4a30f0 and 62e90e5, then 7 and 5 handovers | 30,169 and 29,775 events, no violation |
+| 3 handovers under `bench ring --clients 120 --rate 12000`, with relays in use | No wrong answer or error |
+| 42 writers of frames in a directory of 15,000 names, with a collection each second. The owner and neighbors were killed, paused and emptied 13 times, with 16-68 calls of `StoreBlocks` in the 2.5 s before each | 19,527 acknowledged frames were read back after a restart of every peer; `fsck` was clean |
+| The same during upgrades from d4a30f0, once with an old owner and once with a new one | No frame lost; `fsck` was clean |
+
+It found that [the last running follower could leave the set](bugs/last-follower-leaves-the-in-sync-set.md), and that [`bench ring` waited for slow members](bugs/ring-benchmark-waits-for-a-slow-member.md).
+Not tested on real processes: a slow disk, an owner's replacement for stolen time, and a ring above its capacity.

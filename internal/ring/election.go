@@ -40,7 +40,7 @@ func (r *replica) startElectionLocked() {
 
 func (r *replica) getElectionViewLocked() election.View {
 	voters := r.store.GetMembership().ListVoters()
-	activeVoters := slices.DeleteFunc(slices.Clone(voters), func(voterID uint64) bool { return !r.isActiveLocked(voterID) })
+	activeVoters := r.listActiveVotersLocked(voters)
 	return election.View{
 		Term: r.status.term, LeaderID: r.status.leaderID, Last: r.status.last, Voters: voters, ActiveVoterCount: len(activeVoters),
 		Fence: r.fence, IsVerified: r.isVerified, IsDamaged: r.isDamaged, IsLogSlow: r.appender.writingTicks > 0,

@@ -85,6 +85,10 @@ func (r *replica) isActiveLocked(memberID uint64) bool {
 	return remote.disconnected != nil && time.Since(remote.clockSample.arrivalTime) < electionTicks*tickInterval
 }
 
+func (r *replica) listActiveVotersLocked(voters []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(voters), func(voterID uint64) bool { return !r.isActiveLocked(voterID) })
+}
+
 // changeMembership proposes what plan returns for the applied membership, one change at a time, until that is nil.
 // plan runs with r.mutex held.
 func (r *replica) changeMembership(ctx context.Context, plan func(*ringpb.Membership) (*raftpb.ConfChange, error)) (*ringpb.Empty, error) {

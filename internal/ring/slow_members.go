@@ -117,12 +117,13 @@ func (r *replica) evaluateMembersLocked(now time.Time) {
 		current.detector = slowness.NewDetector(nil)
 	}
 	r.recordSampleLocked(r.memberID, r.comparison.sample)
-	r.setSlowMemberIDsLocked(current.detector.Evaluate(voters, now))
+	activeVoters := r.listActiveVotersLocked(voters)
+	r.setSlowMemberIDsLocked(current.detector.Evaluate(voters, activeVoters, now))
 	if current.handover != nil || !r.comparison.backoff.AllowsHandover(now) || r.hasPendingMembershipChangeLocked() {
 		return
 	}
-	candidateIDs := slices.DeleteFunc(voters, func(voterID uint64) bool {
-		return !r.isActiveLocked(voterID) || r.gate.GetAcknowledgedIndex(voterID)+maxUnappliedProposals < r.status.last.Index
+	candidateIDs := slices.DeleteFunc(activeVoters, func(voterID uint64) bool {
+		return r.gate.GetAcknowledgedIndex(voterID)+maxUnappliedProposals < r.status.last.Index
 	})
 	if successorID := current.detector.FindSuccessor(r.memberID, candidateIDs); successorID != 0 {
 		r.config.Logger.Warn("ring leader hands over, because its machine is slow", "successor", r.store.GetMembership().FindByID(successorID).GetName(),

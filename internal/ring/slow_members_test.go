@@ -174,8 +174,23 @@ func TestSlowFollowersNeitherRelayNorDelayCommitsUntilTheyRecover(t *testing.T) 
 		assert.Equal(f.t, relayedCount, countSentMessages(slowEndpoints, "ring.Relay"))
 		assert.Less(f.t, time.Duration(load.longestCall.Load()), 12*time.Millisecond, "on the fake clock")
 		assert.ElementsMatch(f.t, []string{leader.Name, followers[2].Name, followers[3].Name}, f.listInSyncNames())
+		for _, member := range f.waitForStatus("there is a leader", func(status ringclient.Status) bool { return status.Leader != "" }).Members {
+			assert.Equal(f.t, !member.IsInSync, member.IsSlow, member.Name)
+		}
 		stopPauses()
 		load.stop()
 		f.waitUntilAllInSync()
+	})
+}
+
+func TestSlowFollowerStaysInSyncIfNoOtherFollowerRuns(t *testing.T) {
+	runWithRing(t, ringtest.Options{WitnessCount: 3}, func(f *fixture) {
+		f.waitUntilAllInSync()
+		leader, followers := f.waitForLeader(), f.listFollowers()
+		followers[0].Kill()
+		followers[1].PausePercent.Store(50)
+		defer startCounterLoad(f, 30, 20*time.Millisecond).stop()
+		time.Sleep(3 * time.Second)
+		require.ElementsMatch(f.t, []string{leader.Name, followers[1].Name}, f.listInSyncNames())
 	})
 }

@@ -78,7 +78,8 @@ func (l *LocalRing) WaitUntilHealthy(ctx context.Context) (leaderIndex int, err 
 		}
 		leaderIndex = slices.IndexFunc(l.cluster.GetRingMembers(), func(member *localcluster.Node) bool { return member.Name == status.Leader })
 		if leaderIndex >= 0 && !slices.ContainsFunc(status.Members, func(member ringclient.MemberStatus) bool {
-			return member.CommitIndex < targetIndex || l.hasWitnesses && !member.IsInSync || member.State != ringpb.StateLeader && member.State != ringpb.StateFollower
+			isJoining := l.hasWitnesses && !member.IsInSync && !member.IsSlow // A slow member is not in sync until the load ends.
+			return member.CommitIndex < targetIndex || isJoining || member.State != ringpb.StateLeader && member.State != ringpb.StateFollower
 		}) {
 			return leaderIndex, nil
 		}

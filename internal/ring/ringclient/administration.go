@@ -44,6 +44,7 @@ type MemberStatus struct {
 	DiskBytes     uint64
 
 	IsInSync                bool
+	IsSlow                  bool // the leader keeps it out of the in-sync set while the ring is loaded
 	IsStandby, HasUndecided bool
 	StandbyProblem          string // a clause like Problem: why it is no standby although it has no leader
 }
@@ -98,6 +99,7 @@ func summarizeStatuses(members []*ringpb.Member, answers []*ringpb.MemberStatus)
 			Name: members[i].Name, Address: members[i].Address, State: answer.State, Problem: answer.Problem, IsVoter: !members[i].IsLearner,
 			Term: header.GetTerm(), CommitIndex: id.CommitIndex(header.GetCommitIndex()), DiskBytes: answer.DiskBytes,
 			IsInSync: answer.IsInSync, IsStandby: header.GetIsStandby(), HasUndecided: header.GetHasUndecided(), StandbyProblem: answer.StandbyProblem,
+			IsSlow: slices.Contains(header.GetSlowMemberIds(), members[i].Id),
 		})
 		if answer.State != ringpb.StateUnreachable {
 			err = nil

@@ -92,9 +92,9 @@ func (d *Detector) HandleSample(memberID uint64, sample *Sample, now time.Time) 
 	m.latest, m.sampleTime = *sample, now
 }
 
-// Evaluate ends a period, and returns the slow ones of voters, the slowest first. Two voters are never among them, so that
-// the in-sync set keeps a follower.
-func (d *Detector) Evaluate(voters []uint64, now time.Time) (slowIDs []uint64) {
+// Evaluate ends a period, and returns the slow ones of voters, the slowest first. Two of activeVoters are never among
+// them, so that the in-sync set keeps a follower.
+func (d *Detector) Evaluate(voters, activeVoters []uint64, now time.Time) (slowIDs []uint64) {
 	maps.DeleteFunc(d.members, func(memberID uint64, _ *member) bool { return !slices.Contains(voters, memberID) })
 	var measured []*member
 	for _, m := range d.members {
@@ -126,7 +126,14 @@ func (d *Detector) Evaluate(voters []uint64, now time.Time) (slowIDs []uint64) {
 		}
 	}
 	slices.SortStableFunc(slowIDs, func(first, second uint64) int { return d.compareCosts(second, first) })
-	return slowIDs[:min(len(slowIDs), max(len(voters)-2, 0))]
+	remainingCount := len(activeVoters)
+	return slices.DeleteFunc(slowIDs, func(memberID uint64) bool {
+		if !slices.Contains(activeVoters, memberID) {
+			return false
+		}
+		remainingCount--
+		return remainingCount < 2
+	})
 }
 
 func (d *Detector) compareCosts(firstID, secondID uint64) int {

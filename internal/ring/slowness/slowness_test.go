@@ -25,7 +25,7 @@ func (d *driver) runPeriods(count int, pauseShares ...float64) (slowIDs []uint64
 		for index, share := range pauseShares {
 			d.HandleSample(voters[index], &Sample{PauseShare: share}, d.now)
 		}
-		slowIDs = d.Evaluate(voters, d.now)
+		slowIDs = d.Evaluate(voters, voters[:len(pauseShares)], d.now)
 	}
 	return slowIDs
 }
@@ -67,6 +67,11 @@ func TestLeaderStaysThroughASecondOfPauses(t *testing.T) {
 
 func TestTwoVotersAreNeverSlow(t *testing.T) {
 	require.Equal(t, []uint64{5, 4, 3}, newDriver().runPeriods(4, 0, 0.2, 0.3, 0.4, 0.5))
+}
+
+func TestTwoActiveVotersAreNeverSlow(t *testing.T) {
+	require.Equal(t, []uint64{4, 3}, newDriver().runPeriods(4, 0, 0.2, 0.3, 0.4))
+	require.Equal(t, []uint64{3}, newDriver().runPeriods(4, 0, 0.2, 0.3))
 }
 
 func TestMemberWithoutSamplesIsNoSuccessor(t *testing.T) {
