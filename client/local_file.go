@@ -20,7 +20,7 @@ import (
 )
 
 // WriteLocalFile copies the open version to localPath, by a temporary file and a rename, and keeps its holes. A new
-// file gets mode. An existing file keeps its permissions and group, and a symbolic link to it stays. A device or FIFO cannot be
+// file gets mode. An existing file keeps its mode, ACL and group, and a symbolic link to it stays. A device or FIFO cannot be
 // replaced, and is written directly. onProgress, which may be nil, is called with the bytes copied since its last call.
 //
 // Like Export, it records the version in the local directory, so that Publish and Import do not replace a later one.
@@ -64,7 +64,7 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 		if err := transfer.WriteExtents(file, f.info.Size, extents, readExtent); err != nil {
 			return err
 		}
-		return f.setLocalPermissions(file, mode, owner)
+		return f.setLocalPermissions(file, mode, owner, localPath)
 	})
 	if err != nil || f.base == nil {
 		return err
@@ -74,12 +74,17 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 	return addPath(transfer.RecordFetchedFile(directory, base, f.info.Name, localName, uint32(f.info.Mode.Perm()), f.info.GID), directory)
 }
 
-// setLocalPermissions gives file the group of the file that it replaces, which may be nil, or else that of the version.
-func (f *File) setLocalPermissions(file *os.File, mode fs.FileMode, replaced *syscall.Stat_t) error {
+// setLocalPermissions gives file the group and the ACL of the file at replacedPath. If replaced is nil, it gets the group of the version.
+func (f *File) setLocalPermissions(file *os.File, mode fs.FileMode, replaced *syscall.Stat_t, replacedPath string) error {
 	if replaced == nil {
 		_ = file.Chown(-1, int(f.info.GID)) // A group that the caller is not in stays unset.
-	} else if file.Chown(int(replaced.Uid), int(replaced.Gid)) != nil && file.Chown(-1, int(replaced.Gid)) != nil {
+		return file.Chmod(mode)
+	}
+	if file.Chown(int(replaced.Uid), int(replaced.Gid)) != nil && file.Chown(-1, int(replaced.Gid)) != nil {
 		mode &^= 0o070 &^ (mode << 3) // Another group gets no more than other users.
+	}
+	if err := transfer.CopyAccessACL(file, replacedPath, uint32(mode)); err != nil {
+		return err
 	}
 	return file.Chmod(mode)
 }

@@ -11,6 +11,7 @@ import (
 	"math"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 // The names of the extended attributes.
@@ -143,6 +144,12 @@ func (a ACL) WithMode(mode uint32) ACL {
 		}
 		return next.permissions
 	})
+}
+
+// HashEntries returns a hash of the ACL that chmod does not change.
+func (a ACL) HashEntries() uint64 {
+	hash := id.HashBlock(a.WithMode(0))
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // LimitOwningGroup returns the ACL in which the file's group has no permission that others lack in mode.

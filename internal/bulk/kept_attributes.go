@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pumalo/pumalo/internal/acl"
@@ -14,6 +15,8 @@ type keptAttributes struct {
 	mode, owner, group bool
 	// seenXattrs, if not nil, has the extended attributes from which the local ones derive. Only the differences apply.
 	seenXattrs *version.Root
+	// aclBase is nil unless the local file has an access ACL. Only the entries that differ from these permissions apply.
+	aclBase *acl.Permissions
 }
 
 // FetchedAttributes are those that a fetch has given local files instead of their versions'.
@@ -21,6 +24,8 @@ type FetchedAttributes struct {
 	// Mode, which may be nil, has the permissions of this file.
 	Mode          *uint32
 	Modes, Groups []FetchedValue
+	// ACLHashes has acl.ACL.HashEntries of the ACLs that copies have from their local directory, or from the files that they replaced.
+	ACLHashes []uint64
 	// UIDs are the users who have fetched, and GIDs their primary groups.
 	UIDs, GIDs  []uint32
 	LacksXattrs bool
@@ -48,8 +53,20 @@ func findKeptAttributes(credentials *namespace.Credentials, local, seen *version
 		group: local.GID == seen.GID || local.GID == credentials.GID || isUsersCopy && slices.Contains(fetched.GIDs, local.GID) ||
 			slices.Contains(fetched.Groups, FetchedValue{seen.GID, local.GID}) ||
 			!credentials.IsRoot() && !slices.Contains(credentials.Groups, seen.GID) && seen.GID != credentials.GID,
-		seenXattrs: seenXattrs,
+		seenXattrs: seenXattrs, aclBase: findACLBase(local, seen, fetched),
 	}
+}
+
+// findACLBase returns the permissions that local had when it was fetched, or nil if it has no access ACL.
+func findACLBase(local, seen *version.Root, fetched FetchedAttributes) *acl.Permissions {
+	localACL, base := acl.GetStored(local, acl.AccessName), acl.GetPermissions(seen)
+	if len(localACL) == 0 {
+		return nil
+	}
+	if slices.Contains(fetched.ACLHashes, localACL.HashEntries()) {
+		base.ACL, base.Mode = localACL, *cmp.Or(fetched.Mode, &local.Mode)
+	}
+	return &base
 }
 
 // mergeInto returns template with the kept attributes of current.
@@ -73,6 +90,13 @@ func (k keptAttributes) mergeInto(template, current *version.Root) *version.Root
 			return !(&version.Root{Xattrs: selectXattrs(template, isNamed)}).HasSameAttributes(&version.Root{Xattrs: selectXattrs(k.seenXattrs, isNamed)})
 		}
 		merged.Xattrs = sortXattrs(slices.Concat(selectXattrs(template, isChanged), selectXattrs(current, func(name string) bool { return !isChanged(name) })))
+	}
+	if k.aclBase != nil {
+		local := acl.GetPermissions(template)
+		if k.mode {
+			local.Mode = k.aclBase.Mode
+		}
+		acl.Set(&merged, acl.AccessName, acl.Merge(*k.aclBase, local, acl.GetPermissions(current)))
 	}
 	return &merged
 }

@@ -140,7 +140,7 @@ func (c *comparer) keepOutdatedAttributes(ctx context.Context, entry *Entry, ori
 		entry.kept = keptAttributes{mode: true, owner: true, group: true, seenXattrs: entry.Template}
 	case fetched.Exists() && fetched.Root.Kind == existing.Root.Kind:
 		also := findKeptAttributes(c.Credentials, entry.Template, fetched.Root, origin.Fetched)
-		entry.kept = keptAttributes{entry.kept.mode || also.mode, entry.kept.owner || also.owner, entry.kept.group || also.group, also.seenXattrs}
+		entry.kept = keptAttributes{entry.kept.mode || also.mode, entry.kept.owner || also.owner, entry.kept.group || also.group, also.seenXattrs, also.aclBase}
 	case !errors.Is(err, errkind.NotFound):
 		return err
 	}

@@ -100,7 +100,7 @@ func (d *sourceDirectory) findOrigin(origin bulk.Origin, directory id.Identity, 
 			origin.Fetched.Modes = nil
 		}
 		if !base.LacksXattrs { // Only a copy that get has made differs in these ways.
-			origin.Fetched.Modes, origin.Fetched.Groups = nil, nil
+			origin.Fetched.Modes, origin.Fetched.Groups, origin.Fetched.ACLHashes = nil, nil, nil
 		}
 		if !origin.IsReplaced {
 			origin.FetchIndex, origin.InodeNumber, origin.AttributeIndex = id.CommitIndex(base.CommitIndex), base.File, id.CommitIndex(base.AttributeIndex)
@@ -114,7 +114,7 @@ func decodeFetchedAttributes(record *localapipb.FetchRecord) bulk.FetchedAttribu
 		return bulk.FetchedValue{Tree: fetched.GetTreeValue(), Local: fetched.GetLocalValue()}
 	}
 	return bulk.FetchedAttributes{
-		Modes: sliceutil.Map(record.FetchedModes, decode), Groups: sliceutil.Map(record.FetchedGroups, decode),
+		Modes: sliceutil.Map(record.FetchedModes, decode), Groups: sliceutil.Map(record.FetchedGroups, decode), ACLHashes: record.FetchedAcls,
 		UIDs: sliceutil.Map(record.Users, (*localapipb.FetchingUser).GetUid), GIDs: sliceutil.Map(record.Users, (*localapipb.FetchingUser).GetGid),
 	}
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -114,6 +115,29 @@ func writeACLs(path string, entry *localapipb.TransferEntry) (isDropped bool, er
 		return entry.HasACLs(), nil
 	}
 	return false, os.NewSyscallError("set the ACL", err)
+}
+
+// readAccessACL returns that of the file at path, which is empty if the file or its file system has none.
+func readAccessACL(path string) (acl.ACL, error) {
+	value, err := readSizedValue(func(buffer []byte) (int, error) { return unix.Getxattr(path, acl.AccessName, buffer) })
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
+		return nil, nil
+	}
+	return value, os.NewSyscallError("read the ACL", err)
+}
+
+// CopyAccessACL gives file, which is to get mode, the access ACL of the file at sourcePath. If that has none, it removes an inherited one.
+func CopyAccessACL(file *os.File, sourcePath string, mode uint32) error {
+	path := getDescriptorPath(int(file.Fd()))
+	source, sourceErr := readAccessACL(sourcePath)
+	inherited, err := readAccessACL(path)
+	if err = cmp.Or(sourceErr, err); err != nil || len(source)+len(inherited) == 0 {
+		return err
+	}
+	if len(source) == 0 {
+		source = acl.NewMinimal(mode)
+	}
+	return os.NewSyscallError("set the ACL", unix.Setxattr(path, acl.AccessName, source.WithMode(mode), 0))
 }
 
 // getExpectedMode returns the mode that writeACLs leaves on the open file, and false if the file has another access ACL than entry states.

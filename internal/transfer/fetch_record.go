@@ -149,12 +149,16 @@ func isXattrRefusal(err error) bool {
 func RecordFetchedFile(directory string, base *localapipb.FetchBase, name, localName string, treeMode, treeGID uint32) error {
 	var status unix.Stat_t
 	statErr := unix.Lstat(directory+"/"+localName, &status)
+	localACL, _ := readAccessACL(directory + "/" + localName)
 	_, err := os.Lstat(directory + "/" + name)
 	hasSameName, isUnused := name == localName, err != nil
 	return updateFetchRecord(directory, base.ClusterId, startAnywhere, func(record *localapipb.FetchRecord) {
 		if hasSameName || record.FindBase(base) == nil && isUnused {
 			record.SetBase(base)
 			record.AddUser(uint32(os.Geteuid()), uint32(os.Getegid()))
+			if len(localACL) > 0 {
+				record.AddFetchedACL(localACL.HashEntries())
+			}
 			if statErr == nil {
 				record.AddFetchedAttributes(&localapipb.FetchedAttribute{TreeValue: treeMode, LocalValue: status.Mode & 0o777},
 					&localapipb.FetchedAttribute{TreeValue: treeGID, LocalValue: status.Gid})

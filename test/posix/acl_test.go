@@ -51,6 +51,8 @@ func TestACLs(t *testing.T) {
 		"copies keep ACLs":            checkCopiedACLs,
 		"restores keep ACLs":          checkRestoredACLs,
 		"new files inherit":           checkInheritedACLs,
+		"get keeps the local ACL":     checkACLOfReplacedLocalFile,
+		"publish merges ACL entries":  checkMergedACLEntries,
 		"repeated transfers":          checkRepeatedACLTransfers,
 	} {
 		subtests.Run(name, func(t *testing.T) {

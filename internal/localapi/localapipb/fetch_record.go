@@ -142,7 +142,7 @@ func (r *FetchRecord) FinishFetch(base *FetchBase, keptNames []string) {
 	r.SetBase(base)
 	r.HasOutdatedAttributes = r.HasOutdatedAttributes && len(keptNames) > 0
 	if len(keptNames) == 0 {
-		r.FetchedModes, r.FetchedGroups = nil, nil
+		r.FetchedModes, r.FetchedGroups, r.FetchedAcls = nil, nil, nil
 	}
 	for _, known := range kept {
 		r.appendBase(known)
@@ -198,6 +198,12 @@ func (r *FetchRecord) AddFetchedAttributes(mode, group *FetchedAttribute) {
 	if group.TreeValue != group.LocalValue {
 		r.FetchedGroups = appendNewest(r.FetchedGroups, group)
 	}
+}
+
+// AddFetchedACL records the hash of an access ACL that a copy has from its local directory, or from the file that it has replaced.
+func (r *FetchRecord) AddFetchedACL(hash uint64) {
+	hashes := append(slices.DeleteFunc(r.FetchedAcls, func(known uint64) bool { return known == hash }), hash)
+	r.FetchedAcls = hashes[max(len(hashes)-maxFetchedValues, 0):]
 }
 
 // AddLink records a destination of the local directory, and forgets all but the last few.

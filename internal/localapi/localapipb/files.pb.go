@@ -1115,11 +1115,12 @@ type FetchRecord struct {
 	OnlyFetchedUnixNano   int64                  `protobuf:"varint,10,opt,name=only_fetched_unix_nano,json=onlyFetchedUnixNano,proto3" json:"only_fetched_unix_nano,omitempty"`    // the local time at the end of the last export, if it left no other name that it lacked
 	FetchedModes          []*FetchedAttribute    `protobuf:"bytes,11,rep,name=fetched_modes,json=fetchedModes,proto3" json:"fetched_modes,omitempty"`                              // for the files whose base has been merged
 	FetchedGroups         []*FetchedAttribute    `protobuf:"bytes,12,rep,name=fetched_groups,json=fetchedGroups,proto3" json:"fetched_groups,omitempty"`
-	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"`                                      // other than root
-	ExportedNames         []byte                 `protobuf:"bytes,14,opt,name=exported_names,json=exportedNames,proto3" json:"exported_names,omitempty"` // a Bloom filter of the names that the last export had
-	ClusterId             uint64                 `protobuf:"fixed64,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`           // of every commit index and inode number; zero in a record of 0.3.0 or earlier
-	Directories           []*DirectoryBase       `protobuf:"bytes,16,rep,name=directories,proto3" json:"directories,omitempty"`                          // oldest first
-	Links                 []*SourceLink          `protobuf:"bytes,30,rep,name=links,proto3" json:"links,omitempty"`                                      // only in a peer's record; oldest first
+	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"`                                         // other than root
+	ExportedNames         []byte                 `protobuf:"bytes,14,opt,name=exported_names,json=exportedNames,proto3" json:"exported_names,omitempty"`    // a Bloom filter of the names that the last export had
+	ClusterId             uint64                 `protobuf:"fixed64,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`              // of every commit index and inode number; zero in a record of 0.3.0 or earlier
+	Directories           []*DirectoryBase       `protobuf:"bytes,16,rep,name=directories,proto3" json:"directories,omitempty"`                             // oldest first
+	FetchedAcls           []uint64               `protobuf:"fixed64,17,rep,packed,name=fetched_acls,json=fetchedAcls,proto3" json:"fetched_acls,omitempty"` // the hashes of the access ACLs that the copies of get had from the start, oldest first
+	Links                 []*SourceLink          `protobuf:"bytes,30,rep,name=links,proto3" json:"links,omitempty"`                                         // only in a peer's record; oldest first
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1262,6 +1263,13 @@ func (x *FetchRecord) GetClusterId() uint64 {
 func (x *FetchRecord) GetDirectories() []*DirectoryBase {
 	if x != nil {
 		return x.Directories
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetFetchedAcls() []uint64 {
+	if x != nil {
+		return x.FetchedAcls
 	}
 	return nil
 }
@@ -2447,7 +2455,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"localValue\"2\n" +
 	"\fFetchingUser\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xc5\x06\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xe8\x06\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
@@ -2467,7 +2475,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0eexported_names\x18\x0e \x01(\fR\rexportedNames\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\x06R\tclusterId\x12@\n" +
-	"\vdirectories\x18\x10 \x03(\v2\x1e.pumalo.localapi.DirectoryBaseR\vdirectories\x121\n" +
+	"\vdirectories\x18\x10 \x03(\v2\x1e.pumalo.localapi.DirectoryBaseR\vdirectories\x12!\n" +
+	"\ffetched_acls\x18\x11 \x03(\x06R\vfetchedAcls\x121\n" +
 	"\x05links\x18\x1e \x03(\v2\x1b.pumalo.localapi.SourceLinkR\x05links\"I\n" +
 	"\n" +
 	"SourceLink\x12\x1d\n" +
