@@ -56,6 +56,6 @@ released Go clients derive tree paths, and every use of node ID 1. The relative 
 
 `TestACLs` in test/posix applies random operations of five users to ext4 and to either of two mounts, and compares each errno, mode, owner and ACL. Its first long runs failed with `ESTALE` at opens for
 writing: one process had read a name on one mount and replaced it on the other, which the stale-save rule refuses by design. Its names now have the descriptor-only rule.
-After that, four runs of 7,000 operations had no difference. Random operations include no symlinks, hard links or set-user-ID bits.
+After that, four runs of 7,000 operations had no difference. An independent tester (a model) added symlinks, hard links, writes and set-ID bits, which found [two differences](bugs/set-group-id-differs-from-ext4.md).
 
 Wrong guess: that a start could simply wait 5 s for the setting. That made every start during an outage of the ring 5 s slower, also without ACLs. A peer now asks only a ring that has a leader.

@@ -53,14 +53,14 @@ func (a Attributes) Apply(credentials *Credentials, root *version.Root) error {
 	if position, isFound := searchXattr(root, IncompleteXattrName); isFound && (a.Mode != nil || a.UID != nil || a.GID != nil) {
 		root.Xattrs = slices.Delete(slices.Clone(root.Xattrs), position, position+1)
 	}
+	if (a.UID != nil || a.GID != nil) && root.Kind != version.KindDirectory {
+		credentials.clearSetID(root) // It depends on the previous group.
+	}
 	if a.UID != nil {
 		root.UID = *a.UID
 	}
 	if a.GID != nil {
 		root.GID = *a.GID
-	}
-	if (a.UID != nil || a.GID != nil) && root.Kind != version.KindDirectory {
-		credentials.clearSetID(root)
 	}
 	if a.Mode != nil {
 		root.Mode = *a.Mode & 0o7777

@@ -149,7 +149,7 @@ func (c *Credentials) InitializeOwnership(root *version.Root, directory tree.Nod
 	root.GID = directory.Root.GID
 	if isDirectory {
 		root.Mode |= modeSetGID
-	} else if !c.IsRoot() && !c.isInGroup(root.GID) {
+	} else if root.Mode&modeGroupExecute != 0 && !c.IsRoot() && !c.isInGroup(root.GID) {
 		root.Mode &^= modeSetGID
 	}
 }

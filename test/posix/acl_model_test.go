@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -76,7 +77,7 @@ func drawElement[Element any](elements []Element) Element { return elements[rand
 func drawPermissions() uint32 { return drawElement([]uint32{0, 1, 2, 3, 4, 5, 5, 6, 7, 7, 7, 7, 7, 7}) }
 
 func drawMode() uint32 {
-	return drawElement([]uint32{0, 0, 0, 0o2000, 0o2000, 0o1000}) | drawPermissions()<<6 | drawPermissions()<<3 | drawPermissions()
+	return drawElement([]uint32{0, 0, 0, 0o2000, 0o2000, 0o1000, 0o4000, 0o6000}) | drawPermissions()<<6 | drawPermissions()<<3 | drawPermissions()
 }
 
 func drawACL() []byte {
@@ -136,16 +137,26 @@ func openAndClose(filePath string, flags int, mode uint32) error {
 	return unix.Close(descriptor)
 }
 
+func appendByte(filePath string) error {
+	descriptor, err := unix.Open(filePath, unix.O_WRONLY|unix.O_APPEND|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	_, err = unix.Write(descriptor, []byte{0})
+	return cmp.Or(err, unix.Close(descriptor))
+}
+
 // drawOperation returns an operation on target, below the directory that it takes.
 func drawOperation(target, otherPath string, isUsed bool) (description string, apply func(directory string) error) {
 	mode, umask, value := drawMode(), drawElement([]int{0, 0o002, 0o022, 0o077}), drawACL()
 	name, uid, gid := drawElement([]string{acl.AccessName, acl.AccessName, acl.DefaultName}), int(drawElement(modelUIDs)), int(drawElement(modelGIDs))
 	openFlags := drawElement([]int{unix.O_RDONLY, unix.O_WRONLY, unix.O_RDWR})
 	createFlags := unix.O_CREAT | unix.O_WRONLY | drawElement([]int{unix.O_EXCL, unix.O_TRUNC})
+	linkTarget := drawElement([]string{"a", "b", "c/a", "d/b"})
 	operations := map[string]func(directory, filePath string) error{
 		"mkdir":        func(_, filePath string) error { return unix.Mkdir(filePath, mode) },
-		"create":       func(_, filePath string) error { return openAndClose(filePath, createFlags, mode&0o777) },
-		"mkfifo":       func(_, filePath string) error { return unix.Mkfifo(filePath, mode&0o777) },
+		"create":       func(_, filePath string) error { return openAndClose(filePath, createFlags, mode) },
+		"mkfifo":       func(_, filePath string) error { return unix.Mkfifo(filePath, mode) },
 		"set ACL":      func(_, filePath string) error { return unix.Setxattr(filePath, name, value, 0) },
 		"remove ACL":   func(_, filePath string) error { return unix.Removexattr(filePath, name) },
 		"chmod":        func(_, filePath string) error { return unix.Chmod(filePath, mode) },
@@ -157,12 +168,17 @@ func drawOperation(target, otherPath string, isUsed bool) (description string, a
 		"set user.tag": func(_, filePath string) error { return unix.Setxattr(filePath, "user.tag", value, 0) },
 		"unlink":       func(_, filePath string) error { return unix.Unlink(filePath) },
 		"rmdir":        func(_, filePath string) error { return unix.Rmdir(filePath) },
+		"symlink":      func(_, filePath string) error { return unix.Symlink(linkTarget, filePath) },
+		"link":         func(directory, filePath string) error { return unix.Link(filePath, path.Join(directory, otherPath)) },
+		"append":       func(_, filePath string) error { return appendByte(filePath) },
+		"truncate":     func(_, filePath string) error { return unix.Truncate(filePath, int64(mode&3)) },
 		"rename":       func(directory, filePath string) error { return unix.Rename(filePath, path.Join(directory, otherPath)) },
 	}
-	kind := drawElement([]string{"mkdir", "mkdir", "mkdir", "create", "create", "mkfifo"})
+	kind := drawElement([]string{"mkdir", "mkdir", "mkdir", "create", "create", "create", "mkfifo", "symlink"})
 	if isUsed {
 		kind = drawElement([]string{"create", "set ACL", "set ACL", "set ACL", "set ACL", "remove ACL", "chmod",
-			"chown", "chgrp", "open", "open", "open", "access", "access", "touch", "set user.tag", "unlink", "unlink", "rmdir", "rename"})
+			"chown", "chgrp", "open", "open", "open", "access", "access", "touch", "set user.tag", "unlink", "unlink", "rmdir", "rename",
+			"link", "link", "append", "append", "truncate"})
 	}
 	description = fmt.Sprintf("%s %s: mode %#o, umask %#o, %s %x, ID %d:%d, flags %#x %#x, to %s", kind, target, mode, umask, name, value, uid, gid, openFlags, createFlags, otherPath)
 	return description, func(directory string) error {
