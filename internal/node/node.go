@@ -24,6 +24,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/taskview"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -63,10 +64,11 @@ type process struct {
 	seenIndexes *tree.SeenIndexes // nil in a ring member
 	ring        *ringclient.Client
 
-	// These are nil in a ring member. keeper and mounted are set as the peer opens its mounts.
+	// These are nil in a ring member. keeper, mounted and taskServer are set as the peer opens its mounts.
 	succession          *succession
 	keeper              *keeper.Client
 	mounted             *mount.Server
+	taskServer          *taskview.Server
 	hasMountWithoutACLs atomic.Bool
 	// isHandedOver is set once the next program of this process is to go on with the mounts.
 	isHandedOver atomic.Bool

@@ -259,11 +259,11 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return nil
 	}
 
-	views, err := taskview.Start(taskview.Config{Mount: mountConfig, DataDirectory: p.config.DataDirectory, ResumedViews: taskViews, Metrics: p.metrics})
+	p.taskServer, err = taskview.Start(taskview.Config{Mount: mountConfig, DataDirectory: p.config.DataDirectory, ResumedViews: taskViews, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
-	p.addCleanup(views.Close)
+	p.addCleanup(p.taskServer.Close)
 	if p.mounted == nil {
 		if p.mounted, err = mount.Mount(liveMountConfig, liveConfig); err != nil {
 			return err

@@ -201,7 +201,10 @@ func (p *process) handOverMounts(ctx context.Context) error {
 	for interval := handoverRetryInterval; ; interval = min(2*interval, maxHandoverRetryInterval) {
 		err := p.keeper.CheckResumable()
 		if err == nil && p.mounted != nil {
-			err = p.mounted.HandOver(ctx)
+			resumeStarts := p.taskServer.PauseStarts(ctx)
+			if err = p.mounted.HandOver(ctx); err != nil {
+				resumeStarts()
+			}
 		}
 		if err == nil {
 			p.keeper.Freeze()

@@ -7,12 +7,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"net"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -27,6 +29,10 @@ const (
 	// callerTimeout is how long a caller may take to send its request, and to execute the launcher.
 	callerTimeout       = time.Minute
 	acceptRetryInterval = 100 * time.Millisecond
+	// drainTimeout bounds how long a stopped caller, or one that waits for the ring, delays PauseStarts.
+	drainTimeout = 5 * time.Second
+	// exclusiveWeight is the size of Server.startGate.
+	exclusiveWeight = math.MaxInt64
 )
 
 // Config holds the dependencies of a Server.
@@ -47,6 +53,8 @@ type Server struct {
 	pool     *pool
 	// launcher is nil unless the peer is root's.
 	launcher *launcher.Launcher
+	// startGate is held with weight 1 during each task's start, and with exclusiveWeight by PauseStarts.
+	startGate *semaphore.Weighted
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -55,7 +63,7 @@ type Server struct {
 
 // Start replaces the task socket, so the peer must already serve its own socket.
 func Start(config Config) (*Server, error) {
-	s := &Server{Config: config, pool: newPool(config)}
+	s := &Server{Config: config, pool: newPool(config), startGate: semaphore.NewWeighted(exclusiveWeight)}
 	removeStagingDirectories(config.Mount.SocketPath)
 	removeStagingDirectories(s.getPrivateStagingPrefix())
 	mode := os.FileMode(0o600)
@@ -83,11 +91,22 @@ func Start(config Config) (*Server, error) {
 	return s, nil
 }
 
+// PauseStarts lets the running starts finish, because a caller that has executed the launcher cannot repeat its request. Later starts wait
+// until resume, or until Close makes their callers ask the next process. After drainTimeout it returns without pausing. s may be nil.
+func (s *Server) PauseStarts(ctx context.Context) (resume func()) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	if s == nil || s.startGate.Acquire(ctx, exclusiveWeight) != nil {
+		return func() {}
+	}
+	return func() { s.startGate.Release(exclusiveWeight) }
+}
+
 // Close makes the calls of running tasks fail with ENOTCONN.
 func (s *Server) Close() error {
-	s.cancel()
+	// The socket goes first, so that a caller whose connection is closed does not connect to this process again.
 	err := errors.Join(os.Remove(s.Mount.SocketPath+launch.SocketSuffix), s.listener.Close())
-	if s.launcher != nil {
+	if s.cancel(); s.launcher != nil {
 		err = errors.Join(err, s.launcher.Close())
 	}
 	s.background.Wait()
@@ -115,9 +134,10 @@ func (s *Server) acceptConnections(listener *net.UnixListener, serve func(*net.U
 func (s *Server) serveConnection(connection *net.UnixConn, caller *unix.Ucred) {
 	message := make([]byte, launch.MaxMessageBytes+1)
 	length, err := connection.Read(message)
-	if err != nil {
+	if err != nil || s.startGate.Acquire(s.lifetime, 1) != nil {
 		return
 	}
+	defer s.startGate.Release(1)
 	request, err := launch.DecodeRequest(message[:length])
 	var mounts launch.Reply
 	if err == nil {

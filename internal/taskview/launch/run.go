@@ -18,7 +18,10 @@ import (
 	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
-const controlPath = "/.pumalo"
+const (
+	controlPath       = "/.pumalo"
+	pausePollInterval = 10 * time.Millisecond
+)
 
 // ErrNoPeer means that the task socket accepts no connection.
 var ErrNoPeer = errors.New("cannot connect to a peer")
@@ -56,13 +59,10 @@ func Run(options Options) error {
 	if err != nil {
 		return err
 	}
-	if unix.Access(socketPath, unix.F_OK) != nil {
-		waitThroughPause(socketPath, options.Timeout)
+	layout, socketPath, err := waitForLayout(table, socketPath, workingDirectory, options.Timeout)
+	if err != nil {
+		return err
 	}
-	if _, err := os.Stat(socketPath); err != nil {
-		return errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath, errors.Unwrap(err))
-	}
-	layout, socketPath := findLayout(table, socketPath, workingDirectory)
 	if layout.MountPoint == "" {
 		return errkind.NotFound.Errorf("the peer at %q has no mount of the whole tree here; set `mount` in its configuration", socketPath)
 	}
@@ -101,8 +101,7 @@ func Run(options Options) error {
 
 // waitThroughPause waits, for at most timeout, while the peer at socketPath is being reloaded or started again.
 func waitThroughPause(socketPath string, timeout time.Duration) {
-	const pollInterval = 10 * time.Millisecond
-	for deadline := time.Now().Add(timeout); presence.IsExpectingPeer(socketPath) && time.Now().Before(deadline); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(timeout); presence.IsExpectingPeer(socketPath) && time.Now().Before(deadline); time.Sleep(pausePollInterval) {
 		connection, err := connect(socketPath)
 		if err == nil {
 			_ = unix.Close(connection.descriptor) // Nothing was sent.
@@ -110,6 +109,24 @@ func waitThroughPause(socketPath string, timeout time.Duration) {
 		if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ECONNREFUSED) {
 			return
 		}
+	}
+}
+
+// waitForLayout is findLayout, which it repeats if a reload has removed the socket that identifies the peer's mounts.
+func waitForLayout(table mounttable.Table, socketPath, workingDirectory string, timeout time.Duration) (Layout, string, error) {
+	for deadline := time.Now().Add(timeout); ; waitThroughPause(socketPath, time.Until(deadline)) {
+		before, err := os.Stat(socketPath)
+		if err == nil {
+			layout, ownSocketPath := findLayout(table, socketPath, workingDirectory)
+			var after os.FileInfo
+			if after, err = os.Stat(socketPath); err == nil && os.SameFile(before, after) {
+				return layout, ownSocketPath, nil
+			}
+		}
+		if err != nil && (!errors.Is(err, unix.ENOENT) || !presence.IsExpectingPeer(socketPath) || time.Now().After(deadline)) {
+			return Layout{}, "", errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath, errors.Unwrap(err))
+		}
+		time.Sleep(pausePollInterval)
 	}
 }
 
