@@ -26,6 +26,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [`rsync` over a colleague's scene file is not listed](rsync-over-a-scene-is-unlisted.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
+| 2 | [`diff -r` can find no difference between the trees of two tasks of one user, which it reaches through `/proc/PID/root`](two-versions-in-tasks-have-one-inode-number.md) |
 | 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
 | 2 | [An unlock does not save a file that a worker thread or a goroutine wrote, so the next holder's `open` fails until it is closed or synced](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A member with a restore that was never used replaces the working ring, if it starts while no member of that ring answers](unused-restore-that-starts-first-replaces-the-ring.md) |
@@ -191,6 +192,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [After many saves, earlier versions stayed readable although the file had become private](former-owner-reads-an-often-saved-file.md) |
 | 2 | [`fsck` named only one of the files that contain a lost block](fsck-names-one-file-of-a-lost-block.md) |
 | 2 | [`fsck --read-data` verified the page cache and not the disk](fsck-reads-the-page-cache.md) |
+| 2 | [`get` removed the ACL of the file that it replaced, which gave its group the mask](get-drops-the-acl-of-a-replaced-file.md) |
 | 2 | [In a task, `pumalo get` read today's file through a symlink in a `--write` directory](get-in-a-task-leaves-its-tree.md) |
 | 2 | [`diff` and `restore` reported no change through a symlink](history-through-symlink.md) |
 | 2 | [`import --base` reported missing files as unchanged, could not be repeated, and showed names in a private directory](import-base-compares-old-tree.md) |
@@ -238,6 +240,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`publish` and `import` gave a restricted file the group of a set-group-ID directory](publish-gives-a-file-the-directorys-group.md) |
 | 2 | [`publish` recreated a fetched file that a colleague had deleted, once `export` had refreshed the copy](publish-recreates-a-deleted-file-after-exports.md) |
 | 2 | [`publish` replaced a colleague's file that a second `export` had left out](publish-replaces-a-file-that-an-export-left-out.md) |
+| 2 | [`publish` gave a user back the ACL entry that the tree had removed, or replaced the tree's ACL with an inherited one](publish-restores-a-removed-acl-entry.md) |
 | 2 | [After a purge, only its owner kept the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
 | 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
 | 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
@@ -384,6 +387,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A save was acknowledged without its always-on copies](save-lacks-always-on-copies.md) |
 | 3 | [The model test of saves excused known bugs, and no test had a rename race with a refused `close`](save-model-excused-bugs.md) |
 | 3 | [After a second restore of one backup, a purge left the file's lost versions on the disks](second-restore-lowers-the-epoch.md) |
+| 3 | [The set-group-ID bit of a file that its group cannot execute differed from ext4's after a create or a `chgrp`](set-group-id-differs-from-ext4.md) |
 | 3 | [About one seed in 280 failed the simulation](simulation-fails-rare-seeds.md) |
 | 3 | [A test of corrupt slices panicked in one run of 128, which made CI refuse a submission](slice-test-fails-at-random.md) |
 | 3 | [A move, append, lock or publish starved beside busy writers](slow-writer-starves.md) |
@@ -391,6 +395,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [SQLite got an I/O error beside an idle local reader of its database](sqlite-fails-beside-an-idle-reader.md) |
 | 3 | [Three storage tests checked looser bounds than they once did](storage-tests-with-relaxed-bounds.md) |
 | 3 | [A task lost its ignored signals, and a killed task its output](task-loses-signals-and-output.md) |
+| 3 | [`pumalo run` failed if it started during a reload of the peer](task-start-fails-during-a-reload.md) |
 | 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |
 | 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |
 | 3 | [A bucket stayed unproven for good after all of its holders had returned](bucket-stays-unproven-after-holders-return.md) |

@@ -1,13 +1,18 @@
 package tasks
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -94,4 +99,33 @@ func TestCommandsReadABoundFileFromTheTasksTree(t *testing.T) {
 	task.assertOutput(`mount --bind $A/scene ~/bound`, "")
 	sh.MustRun(`echo new >$B/scene; pumalo run -- true`)
 	task.assertOutput(`pumalo get ~/bound -; pumalo get $A/scene -`, "old\nold")
+}
+
+func TestDiffComparesTwoViews(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo old >$A/shot/scene`)
+	first := startTask(t, sh, ``)
+	sh.MustRun(`echo newer >$B/shot/scene`)
+	output := startTask(t, sh, ``).runLine(`diff -r ` + first.getViewPath(`$A/shot`) + ` $A/shot | grep '^[<>]'`)
+	testenv.ExpectFailure(t, "two-versions-in-tasks-have-one-inode-number", time.Minute, func(context.Context) error {
+		if output != "< old\n> newer" {
+			return fmt.Errorf("diff -r printed %q", output)
+		}
+		return nil
+	})
+}
+
+func TestListingOfALaterViewHasTheInodeNumberOfItsDirectory(t *testing.T) {
+	cluster, sh := startCluster(t)
+	startTask(t, sh, ``)
+	sh.MustRun(`mkdir $B/shot`)
+	directory, err := os.Open(startTask(t, sh, ``).getViewPath(cluster.Mounts[0] + "/shot"))
+	require.NoError(t, err)
+	defer directory.Close()
+	var status syscall.Stat_t
+	require.NoError(t, syscall.Fstat(int(directory.Fd()), &status))
+	entries := make([]byte, 4096)
+	_, err = syscall.Getdents(int(directory.Fd()), entries)
+	require.NoError(t, err)
+	require.Equal(t, status.Ino, binary.NativeEndian.Uint64(entries), `d_ino of "."`)
 }
