@@ -17,7 +17,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -73,6 +73,7 @@ linters:
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/storage
+            - github.com/pumalo/pumalo/internal/taskstats
         replication-paths:
           files: ["**/internal/replication/{fetch,placement,upload}/**", "!$test"]
           deny:

@@ -41,6 +41,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
+	"github.com/pumalo/pumalo/internal/taskstats"
 	"github.com/pumalo/pumalo/internal/taskview"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -62,6 +63,8 @@ type peer struct {
 	collector *gc.Collector
 	profiles  *profile.Service
 	capacity  *capacity.Service
+
+	taskStatistics taskstats.Registry
 }
 
 // start never waits for a ring majority.
@@ -183,7 +186,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate), Registry: enrollment.PeerRegistry{Ring: p.ring},
-		CheckRing: p.ring.CheckMajority, ReadRootVersion: p.readRootVersion,
+		CheckRing: p.ring.CheckMajority, ReadRootVersion: p.readRootVersion, TaskStatistics: &p.taskStatistics,
 		AllowsIndirectCopies: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelIndirectCopies },
 		AlwaysOn:             settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
@@ -216,7 +219,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
 	mountConfig := treefs.Config{Namespace: p.namespace, Profiles: p.profiles, CacheBytes: int64(settings.DiskCache), SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
-		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
+		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, TaskStatistics: &p.taskStatistics, Logger: p.logger}
 	liveConfig := mount.LiveConfig{
 		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), IsRelativeTime: history.IsRelativeTime,
 		ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,

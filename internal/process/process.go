@@ -16,6 +16,7 @@ import (
 // Status is the part of a thread's /proc status that the mount uses.
 type Status struct {
 	ProcessID, ProcessGroupID uint32
+	ParentID                  uint32
 	Groups                    []uint32
 	// IsTerminating reports a pending, unblocked signal with which users end a program.
 	IsTerminating bool
@@ -32,6 +33,7 @@ func ReadStatus(threadID uint32) (Status, error) {
 		return Status{}, err
 	}
 	status := Status{ProcessID: uint32(parseField(text, "Tgid", 10)), ProcessGroupID: uint32(parseField(text, "NSpgid", 10))}
+	status.ParentID = uint32(parseField(text, "PPid", 10))
 	for field := range strings.FieldsSeq(findField(text, "Groups")) {
 		group, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {

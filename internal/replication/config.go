@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/taskstats"
 )
 
 // The defaults of Config.RepairGracePeriod and Config.RepairBytesPerSecond.
@@ -34,6 +35,9 @@ type Config struct {
 	Store     *blockstore.Store // the service installs its observer, and so repairs quarantined blocks by itself
 	Cache     *blockcache.Cache
 	Registry  PeerRegistry // the peers that must answer before a block counts as nonexistent
+
+	// TaskStatistics learns the source of each loaded block. It may be nil.
+	TaskStatistics *taskstats.Registry
 
 	// CheckRing fails unless a ring majority is reachable. It tells a holder whose partners have gone from one that is
 	// cut off. Nil means that it always succeeds.

@@ -131,7 +131,7 @@ func New(config Config) (s *Service, err error) {
 		Reconstruct: func(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token) {
 			return s.getArchive().ReconstructWithTokens(ctx, hashes)
 		},
-		ServeBytesPerSecond: config.ServeBytesPerSecond,
+		ServeBytesPerSecond: config.ServeBytesPerSecond, TaskStatistics: config.TaskStatistics,
 	})
 	s.uploader = upload.New(upload.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator, Replicas: s.replicas,

@@ -134,6 +134,10 @@ func (s *Server) acceptConnections(listener *net.UnixListener, serve func(*net.U
 func (s *Server) serveConnection(connection *net.UnixConn, caller *unix.Ucred) {
 	message := make([]byte, launch.MaxMessageBytes+1)
 	length, err := connection.Read(message)
+	if err == nil && string(message[:length]) == launch.StatisticsMessage { // It lasts as long as a task, so it must not hold startGate.
+		s.serveStatistics(connection, caller)
+		return
+	}
 	if err != nil || s.startGate.Acquire(s.lifetime, 1) != nil {
 		return
 	}

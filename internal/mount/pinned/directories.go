@@ -20,6 +20,7 @@ import (
 func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.serve(interrupt, header, "lookup", func(r *request) error {
 		r.RecordActivity(activity.Lookup, 0)
+		r.lookupName = name
 		switch {
 		case len(name) > namespace.MaxNameLength:
 			return errkind.NameTooLong

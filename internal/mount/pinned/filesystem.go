@@ -54,6 +54,8 @@ type request struct {
 	fs *fileSystem
 	// view is nil above the views of a shared file system, and for a file that no view has an entry for.
 	view *View
+	// lookupName is empty unless the request is a lookup.
+	lookupName string
 }
 
 // newFileSystem returns a file system that is not mounted yet. source is its name in the mount table.
@@ -122,7 +124,9 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	if !r.getPredictions().Begin(&r.Request, interrupt, header, operation) || r.view == nil && served.Kind == nodes.PastDirectory {
 		return fuse.Status(syscall.ESTALE)
 	}
+	r.beginStatistics()
 	err := r.ClassifyCancellation(handle(r))
+	r.finishStatistics()
 	if errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
 		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", r.getIndex(), err)
 	} else if errors.Is(err, tree.ErrUnknownIndex) {

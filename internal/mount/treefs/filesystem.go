@@ -26,6 +26,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/readahead"
+	"github.com/pumalo/pumalo/internal/taskstats"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -57,8 +58,9 @@ type Config struct {
 	// Keeper, if not nil, lets the mount outlive this process.
 	Keeper *keeper.Client
 
-	Activity *activity.Recorder
-	Logger   *slog.Logger
+	Activity       *activity.Recorder
+	TaskStatistics *taskstats.Registry
+	Logger         *slog.Logger
 }
 
 // NewMountOptions returns the options that every mount has.

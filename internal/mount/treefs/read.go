@@ -39,13 +39,14 @@ func (r *ReadResult) Size() int { return r.size }
 // Done implements fuse.ReadResult.
 func (r *ReadResult) Done() { r.Scope.Close() }
 
-// FinishRead completes result with the slices that were read in its Scope, and counts them for `pumalo top`.
+// FinishRead completes result with the slices that were read in its Scope, and counts them for `pumalo top` and `pumalo run --stats`.
 func (r *Request[State]) FinishRead(result *ReadResult, slices [][]byte) fuse.ReadResult {
 	result.slices = slices
 	for _, slice := range slices {
 		result.size += len(slice)
 	}
 	r.RecordActivity(activity.Read, result.size)
+	r.Statistics.AddReadBytes(result.size)
 	return result
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/ring/lease"
+	"github.com/pumalo/pumalo/internal/taskstats"
 )
 
 const (
@@ -38,6 +39,8 @@ type Request[State any] struct {
 	// IsClose limits that to a fatal signal, because the caller cannot repeat a close.
 	IsClose      bool
 	OutagePolicy pointer.OutagePolicy
+	// Statistics is nil unless `pumalo run --stats` records the request.
+	Statistics *taskstats.Call
 	// IsDetached is set once the kernel no longer waits for the request.
 	IsDetached atomic.Bool
 	thread     atomic.Pointer[Thread] // nil before the first GetThread
@@ -76,6 +79,8 @@ func (r *Request[State]) Value(key any) any {
 		return true
 	case pointer.OutagePolicyKey{}:
 		return r.OutagePolicy
+	case taskstats.CallKey{}:
+		return r.Statistics
 	}
 	return r.startWaiting().Value(key)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/taskstats"
 )
 
 // Config holds the dependencies and settings of a Client.
@@ -37,6 +38,8 @@ type Config struct {
 	Throttle  *throttle.Throttle
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
+	// TaskStatistics may be nil.
+	TaskStatistics *taskstats.Registry
 
 	// GetPendingBlock returns a block that this peer is uploading.
 	GetPendingBlock func(hash id.Hash) (data []byte, isPending bool)

@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
+	"github.com/pumalo/pumalo/internal/taskstats"
 )
 
 const (
@@ -33,6 +34,7 @@ func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	read := c.startRead(blockslice.NewWholeRequest(hash), nil)
 	c.runAwaitedLoads(ctx, read.loads)
 	block, err := c.waitForRead(ctx, &read)
+	c.recordReads(ctx, read)
 	return block.Data, err
 }
 
@@ -48,6 +50,7 @@ func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request, s
 	reads, loads := c.startReads(requests, scope)
 	c.runAwaitedLoads(ctx, loads)
 	results, err := c.waitForReads(ctx, reads)
+	c.recordReads(ctx, reads...)
 	if err == nil && scope != nil && scope.FillsPageCache {
 		for _, request := range requests {
 			c.Cache.MarkDelivered(request, c.Store.Contains)
@@ -318,11 +321,13 @@ func (c *Client) readFromDisk(l *load) {
 	defer scope.Close()
 	if result, isStored := c.cutter.readFromStore(l.Request, scope); isStored {
 		if !l.isScan {
+			c.TaskStatistics.RecordLoad(l.Hash, taskstats.Source{Kind: taskstats.KindStore})
 			c.metrics.storeReadBytes.Add(float64(result.GetEncodedSize()))
 			result = c.putThroughFence(c.Cache.PutInMemory, l.Hash, result, token)
 		}
 		c.finishLoad(l, result, token, nil)
 	} else if result, isCached := c.Cache.Get(l.Request, scope); isCached {
+		c.TaskStatistics.RecordLoad(l.Hash, taskstats.Source{Kind: taskstats.KindDiskCache})
 		c.metrics.diskCacheReadBytes.Add(float64(len(result.Data)))
 		c.finishLoad(l, result, token, nil)
 	}

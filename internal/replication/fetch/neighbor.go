@@ -43,7 +43,7 @@ func (c *Client) requestFromNeighbor(ctx context.Context, source *peers.Peer, fe
 		case c.verifySlice(source, f.Hash, answer):
 			c.metrics.neighborHits.Inc()
 			c.metrics.neighborBytes.Add(float64(answer.GetEncodedSize()))
-			c.finishFromPeers(f, answer, purgefence.DecodeToken(response.PurgeToken))
+			c.finishFromPeers(f, newPeerSource(source), answer, purgefence.DecodeToken(response.PurgeToken))
 		}
 	}
 	return deferred

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
+	"github.com/pumalo/pumalo/internal/taskstats"
 )
 
 // requestBlocks makes one request to a holder, and finishes the fetches whose blocks arrive intact. It returns those that must be
@@ -67,14 +68,16 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	case !c.verifySlice(target.source, f.Hash, answer):
 		c.recordFetchFailure(ctx, f)
 	default:
-		c.finishFromPeers(f, answer, token)
+		c.finishFromPeers(f, newPeerSource(target.source), answer, token)
 	}
 }
 
 // finishFromPeers finishes f with a verified result from other peers.
-func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgefence.Token) {
+func (c *Client) finishFromPeers(f *fetch, source taskstats.Source, result blockslice.Slice, token purgefence.Token) {
 	if f.isFinished.Load() {
 		c.metrics.duplicateBytes.Add(float64(result.GetEncodedSize()))
+	} else if !f.isScan {
+		c.TaskStatistics.RecordLoad(f.Hash, source)
 	}
 	if !f.isScan {
 		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))

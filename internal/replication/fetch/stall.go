@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
+	"github.com/pumalo/pumalo/internal/taskstats"
 )
 
 const (
@@ -69,7 +70,7 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context, fetches []*fetch, is
 	for index, data := range blocks {
 		if data != nil {
 			g.client.extendOutage(g.client.Peers.GetUptime())
-			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data), tokens[index])
+			g.client.finishFromPeers(fetches[index], taskstats.Source{Kind: taskstats.KindArchive}, blockslice.NewWhole(data), tokens[index])
 		}
 	}
 	g.reconstructEndTime = time.Now()

@@ -14,8 +14,9 @@ import (
 // interface for what the process inherited, but keeps that in two variables, which the program's symbol table locates.
 
 const (
-	signalCount   = 64
-	ignoreHandler = 1 // SIG_IGN
+	signalCount    = 64
+	defaultHandler = 0 // SIG_DFL
+	ignoreHandler  = 1 // SIG_IGN
 
 	handlersSymbol, maskSymbol = "runtime.fwdSig", "runtime.initSigmask"
 )

@@ -48,13 +48,11 @@ func readProcessState() (state processState) {
 // SIGUSR1, SIGALRM and others, and loses a SIGTERM that another thread has received at an exec. signal.Ignore would omit SIGSEGV.
 func (s processState) restoreSignalActions() {
 	for index := range uintptr(signalCount) {
-		action := [4]uint64{} // The first field of struct sigaction is the handler, and SIG_DFL is zero.
-		if s.ignoredSignals&(1<<index) != 0 {
-			*(*uintptr)(unsafe.Pointer(&action)) = ignoreHandler
-		} else if !slices.Contains(terminatingSignals, unix.Signal(index+1)) || isIgnored(index+1) {
-			continue
+		if number := unix.Signal(index + 1); s.ignoredSignals&(1<<index) != 0 {
+			setSignalHandler(number, ignoreHandler)
+		} else if slices.Contains(terminatingSignals, number) && !isIgnored(index+1) {
+			setSignalHandler(number, defaultHandler)
 		}
-		_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, index+1, uintptr(unsafe.Pointer(&action)), 0, signalCount/8, 0, 0)
 	}
 }
 

@@ -24,7 +24,9 @@ const (
 	mountsVersion, launcherVersion = "1", "2"
 	// These replace the staging directory in a reply.
 	launcherText, attachedText = "launcher", "attached"
-	// finishMessage follows a reply that has the launcher.
+	// StatisticsMessage is the request for a Recording.
+	StatisticsMessage = "statistics"
+	// finishMessage follows a reply that has the launcher, or ends a Recording.
 	finishMessage = "finish"
 	// SocketSuffix is appended to the path of a peer's socket.
 	SocketSuffix = ".tasks"
@@ -48,7 +50,7 @@ type Request struct {
 	AcceptsLauncher bool
 }
 
-// Reply has one of: StagingDirectory, View and Sentinel, Launcher, or IsAttached.
+// Reply has one of: StagingDirectory, View and Sentinel, Launcher, IsAttached, or Report.
 type Reply struct {
 	// StagingDirectory is where the view is mounted until the connection ends.
 	StagingDirectory string
@@ -58,6 +60,8 @@ type Reply struct {
 	Launcher *os.File
 	// IsAttached means that the peer has mounted the view in the namespace that the launcher created.
 	IsAttached bool
+	// Report is a JSON object, which answers the messages of a Recording.
+	Report []byte
 }
 
 func joinFields(fields ...string) []byte { return []byte(strings.Join(fields, "\x00")) }
@@ -120,6 +124,8 @@ func EncodeReply(reply Reply, err error) (message, control []byte) {
 		text = launcherText
 	} else if reply.IsAttached {
 		text = attachedText
+	} else if reply.Report != nil {
+		text = string(reply.Report)
 	}
 	return joinFields(strconv.Itoa(int(errkind.None)), text), control
 }
@@ -132,6 +138,8 @@ func decodeReply(message []byte, files []*os.File) (reply Reply, err error) {
 		return reply, errkind.Unavailable.Errorf("the peer closed the connection without a reply")
 	case errkind.Kind(kind) != errkind.None:
 		return reply, errkind.Kind(kind).Errorf("%s", text)
+	case strings.HasPrefix(text, "{"):
+		reply.Report = []byte(text)
 	case text == attachedText:
 		reply.IsAttached = true
 	case text == launcherText && len(files) == 1:

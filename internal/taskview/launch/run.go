@@ -51,20 +51,9 @@ func Run(options Options) error {
 	if mounttable.HasDetachedWorkingDirectory() { // The task would keep it, in the live tree.
 		return errWorkingDirectoryMoved
 	}
-	treePaths, mountSocketPath, err := table.TranslatePaths(workingDirectory, options.WriteDirectories)
+	layout, socketPath, treePaths, err := findPeer(table, workingDirectory, options)
 	if err != nil {
 		return err
-	}
-	socketPath, err := table.ChooseSocket(options.SocketPath, mountSocketPath)
-	if err != nil {
-		return err
-	}
-	layout, socketPath, err := waitForLayout(table, socketPath, workingDirectory, options.Timeout)
-	if err != nil {
-		return err
-	}
-	if layout.MountPoint == "" {
-		return errkind.NotFound.Errorf("the peer at %q has no mount of the whole tree here; set `mount` in its configuration", socketPath)
 	}
 	if err := checkWritePathConditions(table, layout.MountPoint, workingDirectory, options.WriteDirectories); err != nil {
 		return err
@@ -97,6 +86,25 @@ func Run(options Options) error {
 	}
 	p.Layout, p.connection = layout, connection.descriptor
 	return p.execute(reply)
+}
+
+// findPeer returns the mounts and the socket of the peer that options select, and the write directories as paths from the tree's root.
+func findPeer(table mounttable.Table, workingDirectory string, options Options) (layout Layout, socketPath string, treePaths []string, err error) {
+	treePaths, mountSocketPath, err := table.TranslatePaths(workingDirectory, options.WriteDirectories)
+	if err != nil {
+		return Layout{}, "", nil, err
+	}
+	socketPath, err = table.ChooseSocket(options.SocketPath, mountSocketPath)
+	if err != nil {
+		return Layout{}, "", nil, err
+	}
+	if layout, socketPath, err = waitForLayout(table, socketPath, workingDirectory, options.Timeout); err != nil {
+		return Layout{}, "", nil, err
+	}
+	if layout.MountPoint == "" {
+		return Layout{}, "", nil, errkind.NotFound.Errorf("the peer at %q has no mount of the whole tree here; set `mount` in its configuration", socketPath)
+	}
+	return layout, socketPath, treePaths, nil
 }
 
 // waitThroughPause waits, for at most timeout, while the peer at socketPath is being reloaded or started again.
