@@ -291,6 +291,7 @@ linters:
             - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/keeper
             - github.com/pumalo/pumalo/internal/activity
+            - github.com/pumalo/pumalo/internal/taskstats
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine

@@ -120,11 +120,12 @@ func EncodeReply(reply Reply, err error) (message, control []byte) {
 		control = unix.UnixRights(descriptors...)
 	}
 	text := reply.StagingDirectory
-	if reply.Launcher != nil {
+	switch {
+	case reply.Launcher != nil:
 		text = launcherText
-	} else if reply.IsAttached {
+	case reply.IsAttached:
 		text = attachedText
-	} else if reply.Report != nil {
+	case reply.Report != nil:
 		text = string(reply.Report)
 	}
 	return joinFields(strconv.Itoa(int(errkind.None)), text), control
