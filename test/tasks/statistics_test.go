@@ -5,10 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pumalo/pumalo/internal/testcluster"
-	"github.com/pumalo/pumalo/internal/testenv"
-	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func TestStatistics(t *testing.T) {
@@ -51,9 +47,10 @@ func TestStatistics(t *testing.T) {
 }
 
 func TestStatisticsNameThePeersOfARemoteRead(t *testing.T) {
-	testenv.RequireRoot(t)
-	_, sh := testshell.StartCluster(t, testcluster.Options{Ring: 1, Peers: 6, Mounts: 2})
-	// Each block has three holders among the six peers.
-	sh.MustRun(`for index in $(seq 64); do head -c 256K /dev/urandom >$B/texture$index; done`)
-	require.Regexp(t, `(?m)^peer peer\d +[0-9.]+s +\d+ +[0-9.]+ [KM]iB `, sh.MustRun(`pumalo run --stats -- sh -c 'cat $A/texture*' 2>&1 >/dev/null`))
+	cluster, sh := startCluster(t)
+	sh.MustRun(`head -c 8M /dev/urandom >$B/texture`)
+	sh = sh.WithVariable("C", cluster.AddStoragelessPeers(1, 1)[0].Mount).WithSocket("")
+	report := sh.MustRun(`cd $C; pumalo run --stats -- cat texture 2>&1 >/dev/null`)
+	require.Regexp(t, `(?m)^peer peer\d +[0-9.]+s +\d+ +[0-9.]+ MiB `, report)
+	require.NotContains(t, report, "local store")
 }
