@@ -44,6 +44,9 @@ func TestStatistics(t *testing.T) {
 	task.assertOutput(`trap 'exit 7' TERM`, "")
 	task.runLine(`printf '\0'; kill -TERM $PPID; while :; do sleep 0.01; done`)
 	require.EqualError(t, task.command.Wait(), "exit status 7")
+
+	t.Log("a reload loses only the statistics")
+	sh.AssertFailure(`cd $A; pumalo run --stats -- sh -c 'pumalo peer reload && exit 9'`, 9, "no statistics")
 }
 
 func TestStatisticsNameThePeersOfARemoteRead(t *testing.T) {
