@@ -446,3 +446,18 @@ The median is at plain TCP's, where 62e90e5 took 1.6 times that. The p99 is the 
 ## Cloud nodes on 125 machines
 
 The question: how soon have peers without storage joined and loaded a shot over real links, and what does the silent loss of a fifth of them cost the others? This is a quarter of the studio's 200 and 295.
+
+18c2d89 ran on 50 storing peers and 74 without storage, all with two cores and 500 Mbit/s. Each figure is one run, over the 58 readers that never failed, so its p99 is the slowest one.
+
+| | Seconds |
+|---|---|
+| From the first `join` until all 74 are ready | 6.8 |
+| From then, their first crowd: median/p99 | 18.0/19.8. It ended 28 s after the first `join` |
+| A second crowd | 18.0/28.8 |
+| A third, in which 15 of them freeze 7 s after its start | 16.4/24.5 |
+
+No call failed, the storing peers repaired no byte in the next minute, and `status` had no problem. The loss is within the spread of the two other runs. A load can beat the limit of 17.2 s, because only senders are limited, and here the storing peers send without reading.
+
+## The final build on 245 machines
+
+The questions: do the larger allowance for slow tasks and the later changes of the ring shorten the peak's p99, and does the peak hold with all 30,000 saves a second?
