@@ -461,3 +461,53 @@ No call failed, the storing peers repaired no byte in the next minute, and `stat
 ## The final build on 245 machines
 
 The questions: do the larger allowance for slow tasks and the later changes of the ring shorten the peak's p99, and does the peak hold with all 30,000 saves a second?
+
+The build is 7068bce, on a new cluster. Each figure is one run, of median/p90/p99/slowest seconds. No call failed, no answer was wrong, and the leader did not change under load.
+
+| | Limit | 7068bce |
+|---|---|---|
+| First crowd: layers; textures | 0.2; 8.8 | 1.5/1.9/4.0/5.7; 11.8/12.7/18.2/22.0 |
+| **Its whole load** | **17.2** | **21.4/21.5/27.5/31.4** |
+| Plain TCP | 17.2 | 18.9/21.8/24.8/28.4 |
+| The busiest sender; the median receiver; CPU seconds for a GiB | 1; 1; 2.3 | 1.32; 1.05; 10.7 |
+| Peak with 14,850 saves a second, cold tasks: layers; textures | 0.2; 1.8 | 1.6/2.7/5.2/9.3; 4.9/7.2/18.3/21.8 |
+| **Their whole load** | **3.9** | **6.5/9.3/21.3/23.4** |
+| Its frames; its saves | 0.05; 0.005 | 0.52/0.74/1.14/1.6; 0.030/0.11/0.33/2.4 |
+| 30,000 saves a second, alone | 0.006 | 0.030/0.052/0.28/2.0 |
+| Frames alone: a second; their times | 0.034 | 648; 0.28/0.65/1.44/2.3 |
+| Peak with 30,000 saves a second: cold loads | 3.9 | 8.7/16.0/25.1/28.1 |
+| Its frames; its saves | 0.06; 0.006 | 0.58/0.87/1.44/1.9; 0.043/0.31/2.7/12.8 |
+
+| The peak, % | First 90% | Last 1% | With 30,000 saves: first 90% | Last 1% |
+|---|---|---|---|---|
+| Of the cores: the peer; the task | 19; 6 | 23-25; 6-8 | 25; 8 | 26-31; 8-10 |
+| The kernel and tunnel | 18 | 5-14 | 20 | 11-17 |
+| Stolen | 7 | 44-59 | 7 | 28-48 |
+| Idle, also while a read waits | 51 | 8-10 | 40 | 8-17 |
+
+**Every row is worse than ebd8e3f's, and the peak's p99 is back at d4a30f0's.** Plain TCP was slower here too, and the first 90% lost 7% of their CPU time instead of 5%. So these runs cannot tell the hosts from the later commits, and they do not show that the peak's p99 has improved at all.
+The saves and frames have: with a similar p99 of the loads, they take a third and a half of d4a30f0's time at the median. The ring now carries 30,000 saves a second beside the loads, where 8f4c37a's took 2.8/24.8 s.
+
+### What stands in the way
+
+| Load | Measurement | Next |
+|---|---|---|
+| The peak's p99 | The slowest machines lose half of their CPU time. Here they had under a tenth idle, and on the earlier cluster up to 40%. A peer uses 45-51 CPU seconds for each GiB that its tasks read, against 27 in the farm alone | Fewer tiles in sequence; less CPU time for a save and for others' stores; two builds alternating on one cluster |
+| Layers | 1.0-1.6 s against 0.2 | Not traced further |
+| Frames | 650-950 a second, from 245 writers in a closed loop that take 0.23-0.28 s each | [Four reads and four changes in sequence](owner-throughput.md) |
+| Saves | The median is 24-35 ms up to 59,400 a second. The p99 grows with the rate, and was not traced to machines | |
+
+### One machine
+
+A quiet machine with 32 cores; three alternating runs. The first three rows are of 2e02aa3, and the others of 5d59ea1.
+
+| | 62e90e5 | Now |
+|---|---|---|
+| The small shot on 16 peers, median/p99 ms | 340/554, 262/375, 254/391 | 305/529, 295/536, 277/453 |
+| 1,000 peers: ready, s; % of a core | 15, 16, 16; 0.33, 0.31, 0.31 | 18, 20, 19; 0.27, 0.22, 0.23 |
+| Their resident MiB at p99, without `grpcnotrace` | 50, 50, 50 | **64, 62, 62** |
+| The small shot through `pumalo run`, median ms: cold; the next frame | 94, 61, 59; 45, 42, 37 | 80, 74, 77; 44, 46, 43 |
+| 2 GiB, ms: write | 10,648, 3,078, 3,999 | 4,086, 3,568, 3,026 |
+| Cold read | 2,732, 1,463, 1,760 | 1,949, 1,596, 1,600 |
+
+The large read is level again. The small shot is still 13% slower at the median of the three runs, and 35% at the p99. Part of the added memory is [the backup's libraries](backups.md), in pages that the processes share.

@@ -33,6 +33,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
+| 3 | [A crowd in a zone without holders loads several times slower than without zones](zone-without-holders-loads-slowly.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
 | 3 | [A read of history can fail with an internal error when a ring member's disk is corrupted while it runs](damaged-member-fails-a-read.md) |
@@ -298,6 +299,9 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`warm` could put purged blocks on a disk that had been swept](warm-keeps-purged-blocks.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
 | 2 | [A size of 0 selected the default, and `~` in a path made a directory of that name](zero-size-selects-the-default.md) |
+| 3 | [`bench ring` did not finish its restart and catch-up phases beside a slow member](ring-benchmark-waits-for-a-slow-member.md) |
+| 3 | [With a member down, the last running follower could leave the in-sync set as slow](last-follower-leaves-the-in-sync-set.md) |
+| 3 | [After a ring restore, a revoked peer without storage was listed as enrolled](restore-enrolls-a-revoked-peer-without-storage.md) |
 | 3 | [A backup that overlapped a purge reported the purged files as lost, and advised restoring them](backup-reports-purged-files-as-lost.md) |
 | 3 | [`backup prune` failed on a full disk, and advised running `backup prune`](backup-prune-fails-on-a-full-disk.md) |
 | 3 | [A backup silently left out any directory whose name started with `.pumalo-partial-copy-`](backup-omits-directory-with-staging-prefix.md) |
