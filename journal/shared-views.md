@@ -25,6 +25,7 @@ The others find all 63 MiB and take 27-47 ms. That is one copy, where there were
 | An inode has the past permissions of its ancestors, against which a loss is judged | A file is shared only if they are equal |
 | One view may have dropped a file's entry while another has not | A bit for each view. So a file system has 64 views in its life, and the next one starts with no pages |
 | Profiles and readahead were those of a file system | Each view has its own. A READ belongs to the view that looked the file up last |
+| Two versions would have one inode number on one device | [Only one of them has the live mount's](bugs/two-versions-in-tasks-have-one-inode-number.md) |
 | An earlier release would serve every directory at one index after a reload | A new kind of record, whose connection that release ends |
 
 Users do not share, so one user's load waits behind no other's on a connection. An unprivileged peer, and Linux 5.14, keep a file system for each task.

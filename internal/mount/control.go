@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
 	"fmt"
 	"strings"
 	"syscall"
@@ -29,18 +28,6 @@ func checkWritable(i *inode) error {
 	}
 	return nil
 }
-
-// getPastInodeNumber keeps the versions under .pumalo apart from each other and from the current one, since cp and
-// diff take equal inode numbers on one device for the same file.
-func getPastInodeNumber(node tree.Node, view nodes.PastView) uint64 {
-	if node.IsDirectory() {
-		return node.Identity.InodeNumber() ^ view.InodeSalt
-	}
-	return foldHash(id.Hash(node.Pointer.Version))
-}
-
-// foldHash returns 63 bits of hash, because some programs keep inode numbers in signed integers.
-func foldHash(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) >> 1 }
 
 // lookupSynthetic looks up .pumalo, or a name in one of its synthetic directories.
 func (r *request) lookupSynthetic(name string, out *fuse.EntryOut) error {
@@ -76,7 +63,7 @@ func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 	if err != nil {
 		return err
 	}
-	view := nodes.PastView{Index: snapshot.GetIndex(), InodeSalt: foldHash(id.HashBlock([]byte(when))), IsLagging: snapshot.IsLagging()}
+	view := nodes.PastView{Index: snapshot.GetIndex(), InodeSalt: treefs.FoldHash(id.HashBlock([]byte(when))), IsLagging: snapshot.IsLagging()}
 	var timeout time.Duration
 	if _, err := time.Parse(time.RFC3339, when); err == nil || strings.HasPrefix(when, "@") {
 		timeout = treefs.UnlimitedTimeout
@@ -109,7 +96,7 @@ func getSyntheticAttributes(i *inode) fuse.Attr {
 func listSnapshots(names []string, after string) (page []treefs.ListedEntry) {
 	for _, name := range names {
 		if name > after && len(name) <= namespace.MaxNameLength {
-			page = append(page, treefs.NewDirectoryEntry(name, id.RootIdentity.InodeNumber()^foldHash(id.HashBlock([]byte(name)))))
+			page = append(page, treefs.NewDirectoryEntry(name, id.RootIdentity.InodeNumber()^treefs.FoldHash(id.HashBlock([]byte(name)))))
 		}
 	}
 	return page

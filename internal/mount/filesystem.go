@@ -65,7 +65,7 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 		canSuspend:         hasSleepStates(cmp.Or(liveConfig.SleepStatesPath, "/sys/power/state")),
 	}
 	fs.Initialize(config, liveConfig.Metrics)
-	fs.Inodes, fs.GetPastInodeNumber = &fs.inodes.Table, getPastInodeNumber
+	fs.Inodes, fs.GetPastInodeNumber = &fs.inodes.Table, treefs.GetDistinctInodeNumber
 	fs.StartPredictions(profile.RecorderConfig{}, liveConfig.Metrics)
 	root := &inode{Kind: nodes.CurrentDirectory, Identity: id.RootIdentity}
 	fs.inodes.initialize(root)

@@ -28,6 +28,8 @@ const (
 	CommitIndexAttribute = "system.pumalo.commit_index"
 	// ViewDirectoryPrefix and a number are the root of a task's view in a file system that has several.
 	ViewDirectoryPrefix = "/.pumalo/view"
+	// ViewNumberShift is the bit from which the inode number of a directory in such a view differs from that in the live mount.
+	ViewNumberShift = 56
 	// maxSymlinkCount is Linux's limit on the symbolic links of one path.
 	maxSymlinkCount = 40
 )

@@ -33,15 +33,16 @@ type start struct {
 	key         startKey
 	arrivalTime time.Time
 	// target is the tree for the task. Its index is zero until the ring has named the current one.
-	target       pinned.Comparison
-	placeholders []string
+	target             pinned.Comparison
+	placeholders       []string
+	acceptsViewNumbers bool
 	// outcome is the label of the start's metric.
 	outcome string
 }
 
 // startTask returns the mounts of a task, which the caller closes.
 func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch.Request) (reply launch.Reply, err error) {
-	s := start{pool: p, key: startKey{caller.Uid, request.When != ""}, arrivalTime: time.Now()}
+	s := start{pool: p, key: startKey{caller.Uid, request.When != ""}, arrivalTime: time.Now(), acceptsViewNumbers: request.AcceptsViewNumbers}
 	if s.key.hasWhen {
 		if err := s.resolveWhen(ctx, request); err != nil {
 			return reply, err
@@ -138,7 +139,7 @@ func (s *start) reuseView(ctx context.Context) (*view, error) {
 // prepareView asks the ring. It prefers a view that then proves to show the target, and else advances an idle one.
 func (s *start) prepareView(ctx context.Context) (_ *view, err error) {
 	idle := s.reserveView(func(v *view) bool {
-		return (!v.isInUse || v.scanned != nil && !v.hasCopy) && v.CanAdvance() && len(s.placeholders) == 0
+		return (!v.isInUse || v.scanned != nil && !v.hasCopy) && v.CanAdvance() && v.CanAdvanceTo(s.target.Index) && len(s.placeholders) == 0
 	})
 	if idle == nil {
 		if err := s.readCurrentIndex(ctx); err != nil {
@@ -242,7 +243,7 @@ func (s *start) reserveView(matches func(*view) bool) *view {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range s.views {
-		if v.uid == s.key.uid && !v.isStaged && !v.isReserved && !v.PredatesACLs() && matches(v) {
+		if v.uid == s.key.uid && !v.isStaged && !v.isReserved && !v.PredatesACLs() && (s.acceptsViewNumbers || v.HasLiveDirectoryNumbers()) && matches(v) {
 			v.isReserved = true
 			return v
 		}
@@ -298,7 +299,7 @@ func (s *start) createViewLocked() (v *view, stagingDirectory string, err error)
 		viewConfig.Filler = &s.filler
 		go s.startFiller()
 		for _, other := range s.views {
-			if other.uid == s.key.uid && other.CanAddSibling() {
+			if s.acceptsViewNumbers && other.uid == s.key.uid && !other.isReserved && other.CanAddSibling(s.target.Index) {
 				viewConfig.Sibling = other.View
 				break
 			}

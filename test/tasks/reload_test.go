@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
@@ -26,4 +28,20 @@ func TestTasksStartDuringReloads(t *testing.T) {
 			pumalo peer reload --config $CONFIG >&2
 		done
 		touch $HOME/done; wait; sort -u $HOME/results`, "text")
+}
+
+func TestOverlappingTasksKeepTheirInodeNumbersThroughAReload(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo 0 | tee $A/shot/scene >$A/shot/texture; ln $A/shot/scene $A/shot/link`)
+	first := startTask(t, sh, ``)
+	sh.MustRun(`echo 1 >$B/shot/scene`)
+	second := startTask(t, sh, ``)
+	const statScene = `stat -c %i $A/shot/scene`
+	before := []string{first.runLine(statScene), second.runLine(statScene)}
+	require.NotEqual(t, before[0], before[1])
+	sh.MustRun(`pumalo peer reload --config ` + cluster.GetNode("peer1").ConfigPath)
+	for index, task := range []*runningTask{first, second} {
+		task.assertOutput(`stat -c %i $A/shot/{link,texture}`, before[index]+"\n"+sh.MustRun(`stat -c %i $A/shot/texture`))
+	}
+	second.assertOutput(`diff -rq `+first.getViewPath(`$A/shot`)+` $A/shot | wc -l`, "2")
 }

@@ -1,18 +1,15 @@
 package tasks
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"os"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
-	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -106,13 +103,40 @@ func TestDiffComparesTwoViews(t *testing.T) {
 	sh.MustRun(`mkdir $A/shot; echo old >$A/shot/scene`)
 	first := startTask(t, sh, ``)
 	sh.MustRun(`echo newer >$B/shot/scene`)
-	output := startTask(t, sh, ``).runLine(`diff -r ` + first.getViewPath(`$A/shot`) + ` $A/shot | grep '^[<>]'`)
-	testenv.ExpectFailure(t, "two-versions-in-tasks-have-one-inode-number", time.Minute, func(context.Context) error {
-		if output != "< old\n> newer" {
-			return fmt.Errorf("diff -r printed %q", output)
+	startTask(t, sh, ``).assertOutput(`diff -r `+first.getViewPath(`$A/shot`)+` $A/shot | grep '^[<>]'`, "< old\n> newer")
+}
+
+func TestVersionsOfAFileInOverlappingTasksAreDifferentFiles(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.MustRun(`echo 0 | tee $A/texture >$A/scene; pumalo snapshot create first`)
+	var tasks []*runningTask
+	for generation := range 3 {
+		sh.MustRun(fmt.Sprintf(`echo %d >$B/scene`, generation+1))
+		tasks = append(tasks, startTask(t, sh, ``))
+	}
+	tasks = append(tasks, startTask(t, sh, `--at first`))
+	liveNumber := sh.MustRun(`stat -c %i $A/texture`)
+	for index, task := range tasks {
+		task.assertOutput(`stat -c %i $A/texture`, liveNumber)
+		for _, other := range tasks[:index] {
+			task.assertOutput(`[ $A/scene -ef `+other.getViewPath(`$A/scene`)+` -o $A -ef `+other.getViewPath(`$A`)+` ]; echo $?`, "1")
 		}
-		return nil
-	})
+	}
+}
+
+func TestConsecutiveTasksHaveTheInodeNumbersOfTheLiveMount(t *testing.T) {
+	_, sh := startCluster(t)
+	const listNumbers = `stat -c %i $A/shot $A/shot/scene`
+	for generation := range 3 {
+		sh.MustRun(fmt.Sprintf(`mkdir -p $B/shot; echo %d >$B/shot/scene`, generation))
+		require.Equal(t, sh.MustRun(listNumbers), sh.MustRun(`pumalo run -- `+listNumbers))
+	}
+}
+
+func TestOverlappingTaskStartsInTheWorkingDirectory(t *testing.T) {
+	_, sh := startCluster(t)
+	startTask(t, sh, ``)
+	require.Equal(t, "scene", sh.MustRun(`mkdir $B/shot; touch $B/shot/scene; cd $A/shot; pumalo run -- ls`))
 }
 
 func TestListingOfALaterViewHasTheInodeNumberOfItsDirectory(t *testing.T) {

@@ -19,7 +19,7 @@ type MovingTree interface {
 // PastView is the tree at one commit index.
 type PastView struct {
 	Index id.CommitIndex
-	// InodeSalt derives from the view's name under .pumalo/at. With Moving it is the number of a task's view.
+	// InodeSalt derives from the view's name under .pumalo/at. With Moving it has the number of a task's view.
 	InodeSalt uint64
 	IsLagging bool
 	// Moving, if not nil, has the index.

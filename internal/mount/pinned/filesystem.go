@@ -7,6 +7,7 @@ package pinned
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"syscall"
 
@@ -46,6 +47,8 @@ type fileSystem struct {
 	inodes      inodeTable
 	directories nodes.HandleTable[treefs.Listing]
 	shared      sharedViews
+	// baseIndex is the newest commit index whose files have the inode numbers of the live mount (inode_numbers.go).
+	baseIndex atomic.Uint64
 }
 
 // request is one FUSE request on a pinned mount.
@@ -65,7 +68,8 @@ func newFileSystem(config treefs.Config, source string, root *inode) *fileSystem
 	fs.inodes.Initialize(root)
 	fs.Inodes = &fs.inodes.Table
 	fs.StartPredictions(profile.RecorderConfig{}, nil)
-	fs.GetPastInodeNumber = func(node tree.Node, _ nodes.PastView) uint64 { return node.Identity.InodeNumber() }
+	fs.GetPastInodeNumber = fs.getInodeNumber
+	fs.baseIndex.Store(math.MaxUint64)
 	options := config.NewMountOptions()
 	options.Options, options.FsName, options.ExplicitDataCacheControl = append(options.Options, "ro"), source, true
 	fs.Kernel = fusechannel.New(fs, options)

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 // Owner is what the user of a View needs in order to resume it.
@@ -30,7 +31,8 @@ type viewRecord struct {
 	index        id.CommitIndex
 	placeholders []string
 	Owner
-	number int
+	number    int
+	baseIndex id.CommitIndex
 }
 
 func (r *viewRecord) codeFields(c *journal.Codec) {
@@ -42,11 +44,12 @@ func (r *viewRecord) codeFields(c *journal.Codec) {
 		journal.CodeSlice(c, paths, func(path *string) { c.CodeStrings(path) })
 	}
 	journal.CodeIntegers(c, &r.number)
+	journal.CodeIntegers(c, &r.baseIndex)
 }
 
 // SaveOwner lets the next process resume the view at its present commit index. It precedes each use by a program.
 func (v *View) SaveOwner(owner Owner) {
-	saved, kind := viewRecord{v.fs.isForTasks, v.GetIndex(), v.Placeholders, owner, v.number}, journal.KindView
+	saved, kind := viewRecord{v.fs.isForTasks, v.GetIndex(), v.Placeholders, owner, v.number, v.fs.getBaseIndex()}, journal.KindView
 	if v.fs.isShared() {
 		kind = journal.KindSharedView
 	}
@@ -79,7 +82,7 @@ func (fs *fileSystem) resume(inheritance *fusechannel.Inheritance, records []jou
 	// Directories are grouped by the number of their view.
 	roots, directories := map[int]*inode{}, map[int][]*inode{}
 	for _, restored := range append(fs.inodes.UseJournal(fs.Kernel.Journal), fs.inodes.Get(fuse.FUSE_ROOT_ID)) {
-		if number := int(restored.View.InodeSalt); restored.IsTreeRoot() {
+		if number := int(restored.View.InodeSalt >> mounttable.ViewNumberShift); restored.IsTreeRoot() {
 			roots[number] = restored
 		} else if restored.Kind == nodes.PastDirectory {
 			directories[number] = append(directories[number], restored)
@@ -91,6 +94,9 @@ func (fs *fileSystem) resume(inheritance *fusechannel.Inheritance, records []jou
 		if saved.codeFields(&inherited.Codec); roots[saved.number] == nil { // The kernel has forgotten an idle view.
 			fs.Kernel.Journal.Delete(&inherited.Record)
 			continue
+		}
+		if fs.isShared() && (saved.number > 0 || len(views) == 0) { // The record of view 0 may predate its last advance.
+			fs.baseIndex.Store(uint64(saved.baseIndex))
 		}
 		v := fs.newView(roots[saved.number], saved.number, saved.index)
 		v.Placeholders, v.record, views[v] = saved.placeholders, inherited.Record, saved.Owner

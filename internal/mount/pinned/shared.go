@@ -79,6 +79,9 @@ func (fs *fileSystem) addView(index id.CommitIndex) *View {
 	fs.shared.Lock()
 	defer fs.shared.Unlock()
 	v := fs.newView(newViewRoot(), fs.shared.nextNumber, index)
+	if v.number == 0 {
+		fs.baseIndex.Store(uint64(index))
+	}
 	fs.shared.nextNumber++
 	fs.shared.byName[v.getName()] = v
 	fs.inodes.Lock()
@@ -87,11 +90,11 @@ func (fs *fileSystem) addView(index id.CommitIndex) *View {
 	return v
 }
 
-// CanAddSibling reports whether the view, which is not released, may be a ViewConfig.Sibling.
-func (v *View) CanAddSibling() bool {
+// CanAddSibling reports whether the view, which is neither released nor advancing, may be the ViewConfig.Sibling of a view at index.
+func (v *View) CanAddSibling(index id.CommitIndex) bool {
 	v.fs.shared.Lock()
 	defer v.fs.shared.Unlock()
-	return v.anchor != nil && !v.PredatesACLs() && v.fs.shared.nextNumber < maxViewsPerFileSystem
+	return v.anchor != nil && !v.PredatesACLs() && v.fs.shared.nextNumber < maxViewsPerFileSystem && index >= v.fs.getBaseIndex()
 }
 
 // GetDirectory returns the path of a shared view in its file system.
@@ -115,7 +118,7 @@ func (r *request) lookupViewDirectory(name string, out *fuse.EntryOut) error {
 		return errkind.NotFound
 	}
 	// These attributes expire at once, like those that the kernel gives the root of a mount.
-	out.NodeId, out.Attr = v.root.ID, fuse.Attr{Ino: id.RootIdentity.InodeNumber(), Mode: syscall.S_IFDIR, Nlink: 1}
+	out.NodeId, out.Attr = v.root.ID, fuse.Attr{Ino: id.RootIdentity.InodeNumber() ^ v.root.View.InodeSalt, Mode: syscall.S_IFDIR, Nlink: 1}
 	out.SetEntryTimeout(treefs.UnlimitedTimeout)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mount/treefs"
+	"github.com/pumalo/pumalo/internal/mounttable"
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -87,7 +88,7 @@ func (fs *fileSystem) newView(root *inode, number int, index id.CommitIndex) *Vi
 	}
 	v.predictions.StartPredictions(profile.RecorderConfig{GetIndex: v.GetIndex, OnPrefetch: v.startFill}, nil)
 	// The journal keeps InodeSalt, by which the next process finds the view of each directory.
-	root.View = nodes.PastView{Moving: v, InodeSalt: uint64(number)}
+	root.View = nodes.PastView{Moving: v, InodeSalt: uint64(number) << mounttable.ViewNumberShift}
 	return v
 }
 

@@ -102,6 +102,9 @@ type directoryChange struct {
 
 // Advance makes an idle view show the tree of c, by invalidating what differs. After an error the view is unusable.
 func (v *View) Advance(ctx context.Context, c Comparison) error {
+	if err := v.moveBaseIndex(c.Index); err != nil {
+		return err
+	}
 	resumeFills, err := v.pauseFills(ctx)
 	if err != nil {
 		return err

@@ -1,12 +1,14 @@
 package treefs
 
 import (
+	"encoding/binary"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -107,6 +109,18 @@ func (r *Request[State]) ReplyWithPastAttributes(out *fuse.AttrOut) error {
 	}
 	return err
 }
+
+// GetDistinctInodeNumber keeps the versions of node apart from each other and from the current one, since cp and
+// diff take equal inode numbers on one device for the same file.
+func GetDistinctInodeNumber(node tree.Node, view nodes.PastView) uint64 {
+	if node.IsDirectory() {
+		return node.Identity.InodeNumber() ^ view.InodeSalt
+	}
+	return FoldHash(id.Hash(node.Pointer.Version))
+}
+
+// FoldHash returns 63 bits of hash, because some programs keep inode numbers in signed integers.
+func FoldHash(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) >> 1 }
 
 // newPastAttributes makes the size of a symlink that of the target which the kernel will read.
 func (fs *FileSystem[State]) newPastAttributes(node tree.Node, shown *nodes.Inode[State], view nodes.PastView) fuse.Attr {

@@ -104,9 +104,6 @@ func (r *Request[State]) LoadListedDirectory(l *Listing) error {
 func (r *Request[State]) rewind(l *Listing) {
 	own, parent := uint64(r.Inode.Kind), uint64(fuse.FUSE_ROOT_ID)
 	if salt := r.Inode.View.InodeSalt; l.Directory.Exists() {
-		if r.Inode.View.Moving != nil { // Its inode numbers are those of the live mount.
-			salt = 0
-		}
 		own, parent = l.Directory.Identity.InodeNumber()^salt, l.Directory.Root.ParentDirectory.InodeNumber()^salt
 	}
 	l.page, l.pageOffset, l.lastName = append(l.page[:0], NewDirectoryEntry(".", own), NewDirectoryEntry("..", parent)), 0, ""

@@ -20,8 +20,9 @@ import (
 
 // docs/formats/task-socket.md describes the messages.
 const (
-	// A request of mountsVersion asks for the mounts, and one of launcherVersion also accepts the launcher.
-	mountsVersion, launcherVersion = "1", "2"
+	// The version of a request is mountsVersion plus the flags of what it accepts.
+	mountsVersion, launcherFlag, viewNumbersFlag = 1, 1, 2
+	maxVersion                                   = mountsVersion + launcherFlag + viewNumbersFlag
 	// These replace the staging directory in a reply.
 	launcherText, attachedText = "launcher", "attached"
 	// StatisticsMessage is the request for a Recording.
@@ -48,6 +49,8 @@ type Request struct {
 	// WritePaths are the directories, from the tree's root, that the caller will mount on.
 	WritePaths      []string
 	AcceptsLauncher bool
+	// AcceptsViewNumbers allows directories whose inode numbers differ from the live mount's from bit mounttable.ViewNumberShift on.
+	AcceptsViewNumbers bool
 }
 
 // Reply has one of: StagingDirectory, View and Sentinel, Launcher, IsAttached, or Report.
@@ -72,23 +75,28 @@ func splitFields(message []byte) []string { return strings.Split(string(message)
 func (r Request) Encode() []byte {
 	version := mountsVersion
 	if r.AcceptsLauncher {
-		version = launcherVersion
+		version += launcherFlag
 	}
-	return joinFields(append([]string{version, r.Timeout.String(), r.When}, r.WritePaths...)...)
+	if r.AcceptsViewNumbers {
+		version += viewNumbersFlag
+	}
+	return joinFields(append([]string{strconv.Itoa(version), r.Timeout.String(), r.When}, r.WritePaths...)...)
 }
 
 // DecodeRequest is the inverse of Request.Encode.
 func DecodeRequest(message []byte) (Request, error) {
 	fields := splitFields(message)
-	if len(message) > MaxMessageBytes || len(fields) < 3 || fields[0] != mountsVersion && fields[0] != launcherVersion {
-		return Request{}, errkind.Invalid.Errorf("expected a request of protocol version %s or %s and at most %d bytes; "+
-			"use the peer's release of pumalo", mountsVersion, launcherVersion, MaxMessageBytes)
+	version, _ := strconv.Atoi(fields[0]) // An error gives a value outside the range.
+	if len(message) > MaxMessageBytes || len(fields) < 3 || version < mountsVersion || version > maxVersion {
+		return Request{}, errkind.Invalid.Errorf("expected a request of protocol version %d to %d and at most %d bytes; "+
+			"use the peer's release of pumalo", mountsVersion, maxVersion, MaxMessageBytes)
 	}
 	timeout, err := time.ParseDuration(fields[1])
 	if err != nil || timeout <= 0 {
 		return Request{}, errkind.Invalid.Errorf("the timeout is %q, expected a positive duration", fields[1])
 	}
-	request := Request{Timeout: timeout, When: fields[2], WritePaths: fields[3:], AcceptsLauncher: fields[0] == launcherVersion}
+	flags := version - mountsVersion
+	request := Request{Timeout: timeout, When: fields[2], WritePaths: fields[3:], AcceptsLauncher: flags&launcherFlag != 0, AcceptsViewNumbers: flags&viewNumbersFlag != 0}
 	return request, checkWritePaths(request.WritePaths)
 }
 
@@ -204,8 +212,10 @@ func requestView(socketPath string, request Request) (taskSocket, Reply, error) 
 		return connection, Reply{}, errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath+SocketSuffix, err)
 	}
 	reply, err := connection.exchangeMessages(message, request.Timeout)
-	if request.AcceptsLauncher && errors.Is(err, errkind.Invalid) { // A peer of 0.2.0 has only mountsVersion.
-		_, request.AcceptsLauncher = unix.Close(connection.descriptor), false
+	if (request.AcceptsViewNumbers || request.AcceptsLauncher) && errors.Is(err, errkind.Invalid) {
+		_ = unix.Close(connection.descriptor)
+		// Earlier peers lack viewNumbersFlag, and one of 0.2.0 also launcherFlag.
+		request.AcceptsLauncher, request.AcceptsViewNumbers = request.AcceptsLauncher && request.AcceptsViewNumbers, false
 		return requestView(socketPath, request)
 	}
 	return connection, reply, err

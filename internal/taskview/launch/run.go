@@ -75,7 +75,7 @@ func Run(options Options) error {
 	if options.When == "" && table[layout.MountPoint].IsTaskView { // A nested task stays in the outer one's namespace.
 		return p.executeCommand()
 	}
-	request := Request{Timeout: options.Timeout, When: options.When, WritePaths: layout.WritePaths, AcceptsLauncher: isLauncherUseful()}
+	request := Request{Timeout: options.Timeout, When: options.When, WritePaths: layout.WritePaths, AcceptsLauncher: isLauncherUseful(), AcceptsViewNumbers: true}
 	connection, reply, err := requestView(socketPath, request)
 	if errors.Is(err, ErrNoPeer) || errors.Is(err, errConnectionLost) {
 		waitThroughPause(socketPath, options.Timeout)

@@ -127,7 +127,7 @@ func (p *plan) executeCommand() error {
 		if err := unix.Chdir(p.WorkingDirectory); err != nil {
 			return fmt.Errorf("enter the working directory %q in the pinned tree: %w", p.WorkingDirectory, err)
 		}
-		if entered, err := mounttable.ReadInodeNumber(""); p.workingInodeNumber != 0 && entered != p.workingInodeNumber {
+		if entered, err := mounttable.ReadInodeNumber(""); p.workingInodeNumber != 0 && (entered^p.workingInodeNumber)%(1<<mounttable.ViewNumberShift) != 0 {
 			return cmp.Or(err, errWorkingDirectoryMoved)
 		}
 	}
