@@ -76,7 +76,6 @@ func List(ctx context.Context, destination Destination) ([]Info, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer store.Close()
 	manifests, damage, err := store.ListManifests(ctx)
 	if err != nil {
 		return nil, err

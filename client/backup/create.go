@@ -65,7 +65,6 @@ func createOnce(ctx context.Context, peer *client.Client, destination Destinatio
 	if err != nil {
 		return Info{}, err
 	}
-	defer store.Close()
 	if err := store.RunLocked(ctx, repository.OperationCreate, func(lock *repository.Lock) error { return c.createLocked(ctx, store, lock) }); err != nil {
 		return Info{}, err
 	}

@@ -41,7 +41,6 @@ func Prune(ctx context.Context, destination Destination, options PruneOptions) (
 	if err != nil {
 		return result, err
 	}
-	defer store.Close()
 	prune := func(lock *repository.Lock) error {
 		manifests, damage, err := store.ListManifests(ctx)
 		if err != nil {

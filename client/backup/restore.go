@@ -64,7 +64,6 @@ func Restore(ctx context.Context, peer *client.Client, destination Destination, 
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	defer store.Close()
 	r := &restorer{RestoreOptions: options, peer: peer.GetBackupConnection()}
 	err = store.RunLocked(ctx, repository.OperationRestore, func(*repository.Lock) error { return r.restoreLocked(ctx, store, treePath) })
 	return r.result, err

@@ -22,7 +22,6 @@ func Verify(ctx context.Context, destination Destination, onProgress ProgressFun
 	if err != nil {
 		return result, err
 	}
-	defer store.Close()
 	err = store.RunLocked(ctx, repository.OperationVerify, func(*repository.Lock) error {
 		manifests, manifestDamage, err := store.ListManifests(ctx)
 		if err != nil {

@@ -31,7 +31,7 @@ const (
 	indexPrefix    = "indexes/"
 	obsoletePrefix = "obsolete/"
 	lockPrefix     = "locks/"
-	// temporarySuffix ends the name of a file that fileblob has not finished.
+	// temporarySuffix ends the name of a file that directoryStore has not finished.
 	temporarySuffix = ".tmp"
 )
 
@@ -61,11 +61,6 @@ func openRepository(ctx context.Context, name, keyPath string, onNewKey func()) 
 	if r.destination, err = openDestination(ctx, name, onNewKey != nil); err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			r.Close()
-		}
-	}()
 	sealed, err := r.readObject(ctx, configKey, 0, -1)
 	if errkind.Of(err) == errkind.NotFound && onNewKey != nil {
 		sealed, err = r.createConfig(ctx, keyPath, onNewKey)
@@ -122,9 +117,6 @@ func (r *Repository) createConfig(ctx context.Context, keyPath string, onNewKey 
 	}
 	return sealed, err
 }
-
-// Close releases the connections.
-func (r *Repository) Close() { _ = r.bucket.Close() } // No write is pending.
 
 func (r *Repository) newCorruptError(key string, cause error) error {
 	return errkind.Corrupt.Errorf("%q is corrupt: %v", r.Name+"/"+key, cause)
@@ -204,7 +196,7 @@ func (r *Repository) ListManifests(ctx context.Context) (manifests []*backuppb.M
 // PutManifest completes a backup whose blocks are stored, provided that lock has lasted.
 func (r *Repository) PutManifest(ctx context.Context, lock *Lock, manifest *backuppb.Manifest) error {
 	// The sync covers the packs of an interrupted backup that this one has adopted.
-	if err := r.syncDirectory(packPrefix); err != nil {
+	if err := r.store.syncDirectory(packPrefix); err != nil {
 		return r.describeError("sync", packPrefix, err)
 	}
 	if err := lock.Check(ctx); err != nil {
@@ -229,5 +221,5 @@ func (r *Repository) DeleteManifests(ctx context.Context, manifests []*backuppb.
 	if err != nil || len(manifests) == 0 {
 		return err
 	}
-	return r.describeError("sync", manifestPrefix, r.syncDirectory(manifestPrefix))
+	return r.describeError("sync", manifestPrefix, r.store.syncDirectory(manifestPrefix))
 }

@@ -21,7 +21,6 @@ func createRepository(t *testing.T) *Repository {
 	directory := t.TempDir()
 	r, err := OpenOrCreate(t.Context(), filepath.Join(directory, "destination"), filepath.Join(directory, "key"), func() {})
 	require.NoError(t, err)
-	t.Cleanup(r.Close)
 	return r
 }
 

@@ -204,7 +204,7 @@ func (s *sweep) replaceIndexObjects(ctx context.Context, isKept map[uint32]bool)
 		err = s.deleteObjects(ctx, s.indexObjects)
 	}
 	if err == nil {
-		err = s.describeError("sync", indexPrefix, s.syncDirectory(indexPrefix))
+		err = s.describeError("sync", indexPrefix, s.store.syncDirectory(indexPrefix))
 	}
 	if err != nil {
 		return err
