@@ -17,7 +17,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,boundedcache,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -104,6 +104,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/boundedcache
             - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/receipt
             - github.com/pumalo/pumalo/internal/errkind
@@ -130,6 +131,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/boundedcache
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
@@ -143,6 +145,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/boundedcache
             - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/audit
             - github.com/pumalo/pumalo/internal/errkind
@@ -256,6 +259,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/boundedcache
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/spinmutex
             - github.com/pumalo/pumalo/internal/id
@@ -287,6 +291,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/boundedcache
             - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/keeper

@@ -9,8 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
@@ -54,7 +53,7 @@ type runningChange struct {
 // changeTable has the directory changes in progress.
 type changeTable struct {
 	// repeatedCalls has each thread's last system call that got ESTALE. The kernel repeats a call only once.
-	repeatedCalls *otter.Cache[uint32, string]
+	repeatedCalls *boundedcache.Cache[uint32, string]
 	detachedCount atomic.Int32
 
 	mu sync.Mutex
@@ -67,7 +66,7 @@ type changeTable struct {
 }
 
 func (t *changeTable) initialize() {
-	t.repeatedCalls = otter.Must(&otter.Options[uint32, string]{MaximumSize: treefs.MaxCachedThreads})
+	t.repeatedCalls = boundedcache.New[uint32, string](treefs.MaxCachedThreads)
 	t.lockHolders, t.detached = map[*inode]*runningChange{}, map[uint32]*runningChange{}
 	t.detachedOpens = map[dentry]int{}
 }

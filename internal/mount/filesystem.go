@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
@@ -29,12 +29,12 @@ type fileSystem struct {
 
 	inodes      inodeTable
 	changes     changeTable
-	lastLookups *otter.Cache[uint32, *atomic.Pointer[foundEntry]] // by thread ID
-	failedMoves *otter.Cache[uint32, failedMove]                  // by thread ID
-	renameMoves *otter.Cache[uint32, *inode]                      // by thread ID, the directory that a rename has tried to move
+	lastLookups *boundedcache.Cache[uint32, *atomic.Pointer[foundEntry]] // by thread ID
+	failedMoves *boundedcache.Cache[uint32, failedMove]                  // by thread ID
+	renameMoves *boundedcache.Cache[uint32, *inode]                      // by thread ID, the directory that a rename has tried to move
 	openFiles   *openfile.Table
 
-	threadMounts     *otter.Cache[uint32, *threadMounts] // by thread ID
+	threadMounts     *boundedcache.Cache[uint32, *threadMounts] // by thread ID
 	symlinkFollowers *symlinkFollowers
 
 	files       nodes.HandleTable[openfile.Handle]
@@ -56,10 +56,10 @@ type fileSystem struct {
 func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 	fs := &fileSystem{
 		LiveConfig:         liveConfig,
-		failedMoves:        otter.Must(&otter.Options[uint32, failedMove]{MaximumSize: treefs.MaxCachedThreads}),
-		renameMoves:        otter.Must(&otter.Options[uint32, *inode]{MaximumSize: treefs.MaxCachedThreads}),
-		lastLookups:        otter.Must(&otter.Options[uint32, *atomic.Pointer[foundEntry]]{MaximumSize: treefs.MaxCachedThreads}),
-		threadMounts:       otter.Must(&otter.Options[uint32, *threadMounts]{MaximumSize: treefs.MaxCachedThreads}),
+		failedMoves:        boundedcache.New[uint32, failedMove](treefs.MaxCachedThreads),
+		renameMoves:        boundedcache.New[uint32, *inode](treefs.MaxCachedThreads),
+		lastLookups:        boundedcache.New[uint32, *atomic.Pointer[foundEntry]](treefs.MaxCachedThreads),
+		threadMounts:       boundedcache.New[uint32, *threadMounts](treefs.MaxCachedThreads),
 		symlinkFollowers:   new(symlinkFollowers),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
 		canSuspend:         hasSleepStates(cmp.Or(liveConfig.SleepStatesPath, "/sys/power/state")),

@@ -26,7 +26,7 @@ type foundEntry struct {
 func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 	fs, threadID := r.fs, r.Caller.Pid
 	lastLookup, isKnownThread := fs.lastLookups.GetIfPresent(threadID)
-	if !isKnownThread { // Each Set starts a goroutine for the cache's maintenance, so only a thread's first lookup makes one.
+	if !isKnownThread { // Each Set takes the lock of the whole cache, so only a thread's first lookup makes one.
 		lastLookup = new(atomic.Pointer[foundEntry])
 		fs.lastLookups.Set(threadID, lastLookup)
 	}

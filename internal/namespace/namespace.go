@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pumalo/pumalo/internal/acl"
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -74,7 +74,7 @@ type Namespace struct {
 	outage          ringOutage
 	// failedOwners has, for a directory, the last owner whose call failed, and origins the last peer that asked this
 	// one to commit an operation on it.
-	failedOwners, origins *otter.Cache[id.Identity, peerObservation]
+	failedOwners, origins *boundedcache.Cache[id.Identity, peerObservation]
 	claims                singleflight.Group
 	nextOfferTime         atomic.Int64 // see offerToReplace, in Unix nanoseconds
 	owned                 ownedDirectories

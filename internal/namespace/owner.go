@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
@@ -46,8 +45,8 @@ type peerObservation struct {
 	time time.Time
 }
 
-func newPeerObservations() *otter.Cache[id.Identity, peerObservation] {
-	return otter.Must(&otter.Options[id.Identity, peerObservation]{MaximumSize: maxTrackedDirectories})
+func newPeerObservations() *boundedcache.Cache[id.Identity, peerObservation] {
+	return boundedcache.New[id.Identity, peerObservation](maxTrackedDirectories)
 }
 
 // ownedDirectories has the log merger of each directory whose claim this peer is renewing.

@@ -8,6 +8,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/pumalo/pumalo/internal/acl"
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/policy"
@@ -54,10 +55,10 @@ func newRemovedNameCache() *removedNameCache {
 
 // deletedHolderCache has the result of loadNextHolder where it can no longer change: the file took the name in the deleting
 // commit, and has been deleted itself. The roots have no content, which a purge would have to erase.
-type deletedHolderCache = otter.Cache[id.Identity, tree.Node]
+type deletedHolderCache = boundedcache.Cache[id.Identity, tree.Node]
 
 func newDeletedHolderCache() *deletedHolderCache {
-	return otter.Must(&otter.Options[id.Identity, tree.Node]{MaximumSize: maxCachedHolders})
+	return boundedcache.New[id.Identity, tree.Node](maxCachedHolders)
 }
 
 // skipMode is how far one step follows the files that have replaced a deleted one.

@@ -8,8 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/maypok86/otter/v2"
-
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/policy/policypb"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -95,9 +94,9 @@ type layout struct {
 	hasIncompleteList bool
 	hasQuota          map[id.Identity]bool
 
-	scopes *otter.Cache[id.Identity, scope] // of directories
+	scopes *boundedcache.Cache[id.Identity, scope] // of directories
 	// files has the nameCheckouts of versions in the directories with checked-out children. Each change of a name makes a new version.
-	files *otter.Cache[id.Version, []*policypb.Checkout]
+	files *boundedcache.Cache[id.Version, []*policypb.Checkout]
 	// quotaAncestors has the result of findQuotaAncestors.
 	quotaAncestors atomic.Pointer[map[id.Identity]id.Identity]
 }
@@ -105,8 +104,8 @@ type layout struct {
 func newLayout(table *Table) *layout {
 	l := &layout{
 		root: &pathNode{}, unrecordedFiles: map[id.Identity][]*policypb.Checkout{}, hasQuota: map[id.Identity]bool{},
-		scopes: otter.Must(&otter.Options[id.Identity, scope]{MaximumSize: maxCachedScopes}),
-		files:  otter.Must(&otter.Options[id.Version, []*policypb.Checkout]{MaximumSize: maxCachedScopes}),
+		scopes: boundedcache.New[id.Identity, scope](maxCachedScopes),
+		files:  boundedcache.New[id.Version, []*policypb.Checkout](maxCachedScopes),
 	}
 	for directory := range table.quotas {
 		l.hasQuota[directory] = true

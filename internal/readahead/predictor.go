@@ -9,9 +9,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -69,7 +69,7 @@ type Predictor struct {
 	metrics  *metrics
 	// maxAheadBytes bounds what a task has been proposed recently and has not read.
 	maxAheadBytes int64
-	backoffs      *otter.Cache[id.Identity, backoff] // by directory
+	backoffs      *boundedcache.Cache[id.Identity, backoff] // by directory
 
 	mu    sync.RWMutex
 	tasks map[TaskKey]*task
@@ -80,7 +80,7 @@ func New(lifetime context.Context, source Source, cacheBytes int64, registerer p
 	return &Predictor{
 		metrics:  newMetrics(registerer),
 		lifetime: lifetime, source: source, maxAheadBytes: min(max(cmp.Or(cacheBytes/8, maxAheadBytes), initialAllowance), maxAheadBytes), tasks: map[TaskKey]*task{},
-		backoffs: otter.Must(&otter.Options[id.Identity, backoff]{MaximumSize: maxBackoffCount, Executor: func(maintain func()) { maintain() }}),
+		backoffs: boundedcache.New[id.Identity, backoff](maxBackoffCount),
 	}
 }
 

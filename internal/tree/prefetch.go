@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -29,11 +29,11 @@ const (
 // neighborState limits PrefetchNeighbors.
 type neighborState struct {
 	limiter   *rate.Limiter
-	loadTimes *otter.Cache[id.Identity, time.Time]
+	loadTimes *boundedcache.Cache[id.Identity, time.Time]
 }
 
 func newNeighborState() neighborState {
-	return neighborState{rate.NewLimiter(neighborBatchRate, neighborBatchBurst), otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxNeighborTimes})}
+	return neighborState{rate.NewLimiter(neighborBatchRate, neighborBatchBurst), boundedcache.New[id.Identity, time.Time](maxNeighborTimes)}
 }
 
 func (n neighborState) wasLoaded(identity id.Identity) bool {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/pumalo/pumalo/internal/boundedcache"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -68,18 +69,18 @@ type Tree struct {
 
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
-	listings      *otter.Cache[string, recordListing] // by prefix
+	listings      *boundedcache.Cache[string, recordListing] // by prefix
 
 	neighbors  neighborState
 	saveGroups saveGroups
 
-	ownEntries    *otter.Cache[entryKey, *ownEntry]
+	ownEntries    *boundedcache.Cache[entryKey, *ownEntry]
 	ownEntryCount atomic.Uint64 // of the calls of RememberEntry
 	ownEntryMutex sync.Mutex    // orders those calls
 
 	// lossTimes has the time at which each lost root was last searched for, and placeholders what its entry last led to.
-	lossTimes    *otter.Cache[id.Version, time.Time]
-	placeholders *otter.Cache[id.Version, *version.Root]
+	lossTimes    *boundedcache.Cache[id.Version, time.Time]
+	placeholders *boundedcache.Cache[id.Version, *version.Root]
 
 	partialIndexes sync.Map // has the commit indexes that CheckRetained has found to be retained only for some paths
 	purgeObservers sync.Map // its keys point to the functions of OnPurge
@@ -139,10 +140,10 @@ func New(config Config) *Tree {
 	return &Tree{
 		Config:        config,
 		neighbors:     newNeighborState(),
-		ownEntries:    otter.Must(&otter.Options[entryKey, *ownEntry]{MaximumSize: maxOwnEntries}),
-		lossTimes:     otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
-		placeholders:  otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
-		listings:      otter.Must(&otter.Options[string, recordListing]{MaximumSize: maxListings}),
+		ownEntries:    boundedcache.New[entryKey, *ownEntry](maxOwnEntries),
+		lossTimes:     boundedcache.New[id.Version, time.Time](maxLostVersions),
+		placeholders:  boundedcache.New[id.Version, *version.Root](maxLostVersions),
+		listings:      boundedcache.New[string, recordListing](maxListings),
 		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
