@@ -23,6 +23,7 @@ type leadership struct {
 	queuedBytes  int
 	proposed     map[uint64]*proposedEntry // by log index
 	proposalTime time.Time                 // of the last entry
+	commitTime   time.Duration             // from the proposal of the last applied entry
 	idleTicks    int                       // since the last entry
 
 	detector *slowness.Detector

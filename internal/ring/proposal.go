@@ -20,9 +20,15 @@ const (
 	// proposalInterval, because each costs four to six messages for each follower. Batches wait meanwhile, and so share an entry.
 	unpacedProposalCount = 2
 	proposalInterval     = 2 * time.Millisecond
+	// While relays are in use it also waits for the last entry's time to commit over commitTimeDivisor, so that those messages do
+	// not fill the link of a slow leader.
+	commitTimeDivisor = 3
 	// They also wait while this many entries are uncommitted or unapplied.
 	maxUncommittedProposals = 8
 	maxUnappliedProposals   = 16
+	// An entry is filled only up to maxUncommittedBytes. More would wait in the network's queues instead of this one, and there delay
+	// heartbeats and reads as well. See journal/ring-overload.md.
+	maxUncommittedBytes = 512 << 10
 
 	// maxQueuedBytes is the size of waiting batches at which more are refused with errkind.Overloaded.
 	maxQueuedBytes = 64 << 20
@@ -44,6 +50,7 @@ type proposal struct {
 // proposedEntry is an entry of the leader's term that is not applied yet.
 type proposedEntry struct {
 	proposals []*proposal
+	size      int
 	times     entryTimes
 }
 
@@ -66,8 +73,11 @@ func (r *replica) commitWeightedBatch(ctx context.Context, encodedBatch []byte, 
 	if err != nil {
 		return nil, err
 	}
-	r.requestMeter.RecordRequest()
+	defer r.requestMeter.BeginRequest()()
 	response := &ringpb.CommitResponse{RequestIntervalNanoseconds: int64(r.pacer.recordCommit(weight))}
+	if batch.Lease != nil {
+		encodedBatch = encodeWithoutLease(batch)
+	}
 	var leases *lease.Table
 	if err = r.reservations.BeginAttempt(ctx, batch); err == nil {
 		leases = r.leases.Load()
@@ -83,6 +93,15 @@ func (r *replica) commitWeightedBatch(ctx context.Context, encodedBatch []byte, 
 	}
 	response.Header, response.Owners = r.newHeader(), r.listChangedDirectoryOwners(batch)
 	return response, nil
+}
+
+// encodeWithoutLease returns batch for the log. The lease's fields are a fifth of a batch with one save, and only the leader reads them.
+func encodeWithoutLease(batch *ringpb.Batch) []byte {
+	request, token := batch.Lease, batch.LeaseToken
+	batch.Lease, batch.LeaseToken = nil, 0
+	encoded, _ := batch.MarshalVT() // generated marshalers do not fail
+	batch.Lease, batch.LeaseToken = request, token
+	return encoded
 }
 
 func (r *replica) endReservation(_ context.Context, priority *ringpb.Priority) (*ringpb.Empty, error) {
@@ -160,8 +179,18 @@ func (r *replica) proposeLocked() bool {
 		lastIndex-r.status.commit >= maxUncommittedProposals || lastIndex-r.applier.applied.Index >= maxUnappliedProposals {
 		return false
 	}
+	maxSize := maxUncommittedBytes
+	for index := r.status.commit + 1; index <= lastIndex; index++ {
+		if entry := current.proposed[index]; entry != nil {
+			maxSize -= entry.size
+		}
+	}
+	if maxSize <= 0 {
+		return false
+	}
 	// No timer ends this wait: the next batch or acknowledgement does.
-	if count := lastIndex - r.status.commit; count > 0 && time.Since(current.proposalTime) < proposalInterval && (count >= unpacedProposalCount || r.relay.IsInUse()) {
+	if count, elapsed := lastIndex-r.status.commit, time.Since(current.proposalTime); count >= unpacedProposalCount && elapsed < proposalInterval ||
+		count > 0 && elapsed < max(proposalInterval, current.commitTime/commitTimeDivisor) && r.relay.IsInUse() {
 		return false
 	}
 	current.proposalTime = time.Now()
@@ -172,7 +201,7 @@ func (r *replica) proposeLocked() bool {
 	}
 	count, size := 0, 0
 	for _, pending := range current.queue {
-		if size > 0 && size+len(pending.encodedBatch) > maxEntrySize {
+		if size > 0 && size+len(pending.encodedBatch) > min(maxSize, maxUncommittedBytes/2) {
 			break
 		}
 		if pending.encodedBatch != nil {
@@ -188,7 +217,7 @@ func (r *replica) proposeLocked() bool {
 	if r.node.Propose(data) != nil {
 		failProposals(packed, r.newNotLeaderError()) // the leadership is being transferred
 	} else {
-		current.proposed[lastIndex+1] = &proposedEntry{proposals: packed, times: entryTimes{proposal: current.proposalTime}}
+		current.proposed[lastIndex+1] = &proposedEntry{proposals: packed, size: size, times: entryTimes{proposal: current.proposalTime}}
 	}
 	return true
 }
@@ -197,6 +226,7 @@ func (r *replica) finishProposalsLocked(applied recovery.Position, results []*ri
 	if current := r.leadership; current != nil && current.term == applied.Term && current.proposed[applied.Index] != nil {
 		entry := current.proposed[applied.Index]
 		entry.times.apply = time.Now()
+		current.commitTime = entry.times.apply.Sub(entry.times.proposal)
 		for _, finished := range entry.proposals {
 			if finished.encodedBatch != nil {
 				finished.result, finished.entry, results = results[0], entry, results[1:]

@@ -35,6 +35,9 @@ func (r *replica) answerProbe(request *ringpb.ProbeRequest) *ringpb.ProbeRespons
 	r.pacer.otherCount.Add(1)
 	r.requestMeter.RecordRequest()
 	response := &ringpb.ProbeResponse{Header: r.newHeader()}
+	if leaderID := r.role.Load().leaderID; leaderID != r.memberID {
+		response.Header.LeaderId = leaderID
+	}
 	if membership := r.store.GetMembership(); membership.Version > request.MembershipVersion {
 		response.Membership = membership
 	}

@@ -21,13 +21,13 @@ const (
 	loadedRequestRate = 4_000
 	minClientCount    = 48
 
-	// maxPayloadSize limits a relayed request. The cost of a larger one is in its bytes.
-	maxPayloadSize = 8 << 10
+	// MaxPayloadSize limits a relayed request. The cost of a larger one is in its bytes.
+	MaxPayloadSize = 8 << 10
 
 	// silenceTimeout is how long a request waits for a relay from which nothing arrives, besides twice the latency of the last
 	// answer. The client probes the relay halfway, because the leader may be the slow one.
 	silenceTimeout = 150 * time.Millisecond
-	// After a relay has failed, requests go to the leader for a pause, and then to the next relay. The pause grows fourfold until
+	// After a relay has failed, requests go to the leader for a pause, and then to another relay. The pause grows fourfold until
 	// a relay answers, because all may be unreachable or of an earlier release.
 	minFailurePause, maxFailurePause = 20 * time.Millisecond, 20 * time.Second
 	// choiceLifetime is how long a client keeps its relay. A follower that has restarted thus regains its share.
@@ -41,10 +41,11 @@ type Client struct {
 	meter        Meter
 	latency      atomic.Int64 // of the last answer
 	isProbing    atomic.Bool
-	leaderRate   atomic.Uint32
+	ringRate     atomic.Uint32 // the highest rate of requests that members have recently reported
 	leaderHeader atomic.Pointer[ringpb.Header]
 
 	mutex                     sync.Mutex
+	ringRateTime              time.Time
 	offset                    uint32 // selects the relay
 	choiceExpiry, pauseExpiry time.Time
 	pause                     time.Duration // zero after an answer
@@ -55,12 +56,21 @@ func NewClient(transport rpc.Transport) *Client { return &Client{transport: tran
 
 // ObserveHeader takes the header of any answer.
 func (c *Client) ObserveHeader(header *ringpb.Header) {
-	if header.GetIsLeader() {
-		c.leaderRate.Store(header.RequestRate)
-		if !slices.Equal(header.SlowMemberIds, c.GetSlowMemberIDs()) {
-			c.leaderHeader.Store(header)
-		}
+	if header.GetIsLeader() && !slices.Equal(header.SlowMemberIds, c.GetSlowMemberIDs()) {
+		c.leaderHeader.Store(header)
 	}
+	// The rate falls gradually, because a new leader has not measured the load yet, and a follower has only a part of it.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.ringRate.Store(max(header.GetRequestRate(), uint32(decayRate(float64(c.ringRate.Load()), now.Sub(c.ringRateTime)))))
+	c.ringRateTime = now
+}
+
+// HasManyClients reports whether the ring is loaded, by many clients of which this one sends a small share. Whatever this client
+// sends in reaction to a delay or failure is then multiplied by their number.
+func (c *Client) HasManyClients() bool {
+	return c.ringRate.Load() >= max(loadedRequestRate, minClientCount*c.meter.GetRate())
 }
 
 // GetSlowMemberIDs returns the members that the leader has last found slow. The caller must not change them.
@@ -68,19 +78,20 @@ func (c *Client) GetSlowMemberIDs() []uint64 { return c.leaderHeader.Load().GetS
 
 // Route is the way of one request through a relay.
 type Route struct {
-	client   *Client
-	address  string
-	offset   uint32
-	leaderID uint64
-	method   *rpc.Method
-	request  rpc.Message
+	client     *Client
+	address    string
+	offset     uint32
+	relayCount int
+	leaderID   uint64
+	method     *rpc.Method
+	request    rpc.Message
 }
 
 // FindRoute counts a request, and returns nil if it is to go to the leader itself.
 func (c *Client) FindRoute(membership *ringpb.Membership, leaderID uint64, method *rpc.Method, request rpc.Message) *Route {
 	c.meter.RecordRequest()
 	isRelayable := method == ringpb.MethodCommit || method == ringpb.MethodRead || method == ringpb.MethodReadRecords
-	if !isRelayable || c.leaderRate.Load() < max(loadedRequestRate, minClientCount*c.meter.GetRate()) || request.SizeVT() > maxPayloadSize {
+	if !isRelayable || !c.HasManyClients() || request.SizeVT() > MaxPayloadSize {
 		return nil
 	}
 	slowIDs := c.GetSlowMemberIDs()
@@ -97,7 +108,7 @@ func (c *Client) FindRoute(membership *ringpb.Membership, leaderID uint64, metho
 	if now.After(c.choiceExpiry) {
 		c.offset, c.choiceExpiry = rand.Uint32(), now.Add(choiceLifetime)
 	}
-	return &Route{c, membership.FindByID(followers[c.offset%uint32(len(followers))]).Address, c.offset, leaderID, method, request}
+	return &Route{c, membership.FindByID(followers[c.offset%uint32(len(followers))]).Address, c.offset, len(followers), leaderID, method, request}
 }
 
 // recordOutcome counts the failures of concurrent calls once.
@@ -108,7 +119,8 @@ func (r *Route) recordOutcome(isAnswered bool) {
 	if isAnswered {
 		c.pause = 0
 	} else if c.offset == r.offset {
-		c.offset, c.pause = c.offset+1, min(max(4*c.pause, minFailurePause), maxFailurePause)
+		c.offset += 1 + rand.Uint32N(uint32(max(r.relayCount-1, 1))) // The clients of a failed relay spread over all others.
+		c.pause = min(max(4*c.pause, minFailurePause), maxFailurePause)
 		c.pauseExpiry = time.Now().Add(c.pause)
 	}
 }

@@ -12,7 +12,8 @@ const maxBatchBytes = 1 << 20
 
 // outbox collects what is due to one member. It is safe for concurrent use.
 type outbox struct {
-	send func(*outgoingBatch)
+	send        func(*outgoingBatch)
+	getInterval func() time.Duration
 
 	mutex        sync.Mutex
 	batch        *outgoingBatch // nil while nothing is due
@@ -27,13 +28,13 @@ type outgoingBatch struct {
 	confirmation *confirmation
 }
 
-// add lets extend add size bytes to the next batch. A new batch leaves after minDelay, and batchInterval after the last.
+// add lets extend add size bytes to the next batch. A new batch leaves after minDelay, and getInterval after the last.
 func (o *outbox) add(size int, minDelay time.Duration, extend func(*outgoingBatch)) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.batch == nil {
 		batch := &outgoingBatch{}
-		batch.timer = time.AfterFunc(max(minDelay, batchInterval-time.Since(o.lastSendTime)), func() {
+		batch.timer = time.AfterFunc(max(minDelay, o.getInterval()-time.Since(o.lastSendTime)), func() {
 			o.mutex.Lock()
 			if o.lastSendTime = time.Now(); o.batch == batch {
 				o.batch = nil

@@ -19,15 +19,18 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two batches from one member to another.
-	batchInterval = 2 * time.Millisecond
+	// batchInterval is the least time between two batches from one member to another. A relay also waits for its reads' latency
+	// over readLatencyDivisor, because each batch costs it and the leader several messages.
+	batchInterval, readLatencyDivisor = 2 * time.Millisecond, 4
+	maxBatchInterval                  = 16 * time.Millisecond
 	// resultDelay collects the results of one batch of reads, or of one log entry.
 	resultDelay = 100 * time.Microsecond
 
 	// A relay gives up on a request once no batch has come from the leader for leaderSilenceTimeout, which is longer than a
 	// commit waits for a lease holder, or after resultTimeout. Clients that left the relays of a leader that is only slow would swamp it.
 	leaderSilenceTimeout, resultTimeout = 500 * time.Millisecond, 3 * time.Second
-	probeHedgeDelay                     = 50 * time.Millisecond
+	// A probe is hedged after probeHedgeDelay and twice the reads' latency.
+	probeHedgeDelay = 50 * time.Millisecond
 
 	// usePeriod is how long after a relayed request IsInUse reports true.
 	usePeriod = 100 * time.Millisecond
@@ -51,6 +54,7 @@ type Service struct {
 
 	// probeOffset selects the followers that confirm reads, and advances when one fails.
 	probeOffset     atomic.Uint32
+	readLatency     atomic.Int64              // smoothed, from the sending of a batch
 	lastRequestTime atomic.Pointer[time.Time] // as the leader
 	resultCount     atomic.Uint64             // as a relay
 
@@ -62,8 +66,9 @@ type Service struct {
 
 // confirmation has the headers of other followers, from after all requests of a batch arrived.
 type confirmation struct {
-	done    chan struct{}
-	headers []*ringpb.Header
+	done     chan struct{}
+	headers  []*ringpb.Header
+	sendTime time.Time
 }
 
 // New returns a service that ends with lifetime. The caller registers HandleRequest and HandleBatch.
@@ -85,9 +90,16 @@ func (s *Service) getOutbox(memberID uint64) *outbox {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.outboxes[memberID] == nil {
-		s.outboxes[memberID] = &outbox{send: func(batch *outgoingBatch) { s.sendBatch(memberID, batch) }}
+		s.outboxes[memberID] = &outbox{getInterval: s.getBatchInterval, send: func(batch *outgoingBatch) { s.sendBatch(memberID, batch) }}
 	}
 	return s.outboxes[memberID]
+}
+
+func (s *Service) getBatchInterval() time.Duration {
+	if s.IsInUse() {
+		return batchInterval
+	}
+	return min(max(batchInterval, time.Duration(s.readLatency.Load())/readLatencyDivisor), maxBatchInterval)
 }
 
 func (s *Service) sendBatch(memberID uint64, batch *outgoingBatch) {
@@ -99,8 +111,11 @@ func (s *Service) sendBatch(memberID uint64, batch *outgoingBatch) {
 		}
 	}
 	if batch.confirmation != nil {
+		batch.confirmation.sendTime = time.Now()
 		batch.confirmation.headers = s.probeFollowers(membership, header, memberID)
 		close(batch.confirmation.done)
+	} else { // Otherwise the latency of the last reads would delay commits for ever.
+		s.readLatency.Add(-s.readLatency.Load() / 64)
 	}
 }
 
@@ -127,7 +142,7 @@ func (s *Service) probeFollowers(membership *ringpb.Membership, own *ringpb.Head
 	if startProbes(requiredCount); len(fast) < requiredCount {
 		startProbes(len(others))
 	}
-	hedge := time.NewTimer(probeHedgeDelay)
+	hedge := time.NewTimer(probeHedgeDelay + 2*time.Duration(s.readLatency.Load()))
 	defer hedge.Stop()
 	for answerCount := 0; answerCount < probeCount && len(headers) < requiredCount; {
 		select {
@@ -180,6 +195,8 @@ func (s *Service) HandleRequest(ctx context.Context, request *ringpb.RelayReques
 	result, err := s.waitForResult(ctx, results)
 	if err == nil && confirmed != nil && result.ErrorKind == 0 {
 		<-confirmed.done
+		latency := s.readLatency.Load()
+		s.readLatency.Store(latency + (int64(time.Since(confirmed.sendTime))-latency)/16)
 		result.FollowerHeaders = append(slices.Clip(confirmed.headers), s.member.GetHeader())
 	}
 	return result, err

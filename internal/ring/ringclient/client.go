@@ -115,6 +115,7 @@ func New(config Config) *Client {
 	c.earlierIndex.Store(uint64(config.EarlierIndex))
 	c.discovery.initialize(slices.Clone(config.Addresses))
 	cryptorand.Read(c.commits.session[:])
+	c.commits.hasManyClients = c.relays.HasManyClients
 	c.commits.sendBatch = func(commits []*pendingCommit) { c.sendBatch(context.Background(), commits, nil) }
 	c.reads.followerOffset = rand.IntN(1 << 16)
 	if config.LeaseClock != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/ring/relay"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -20,6 +21,10 @@ const (
 	// latency over latencyDivisor, which leaves about four in flight. The latency is the least of the last latencyCount batches,
 	// because a wait for a lease holder delays only some. See journal/ring-overload.md.
 	latencyDivisor, latencyCount = 16, 4
+	// Four for each of 500 clients are still too many for the ring's timeouts. So one of many clients waits for the whole latency, which
+	// leaves one in flight, or below queueingLatency for a proportional part. Its batches fit a relay, so any backlog stays in the client.
+	queueingLatency = 30 * time.Millisecond
+	sharedBatchSize = relay.MaxPayloadSize * 7 / 8
 	// maxLatency keeps the batches that waited through an outage from delaying the next ones.
 	maxLatency = 500 * time.Millisecond
 
@@ -34,8 +39,9 @@ const (
 
 // commitQueue coalesces transactions into batches. It holds one transaction for each waiting caller.
 type commitQueue struct {
-	session   [ringpb.SessionSize]byte
-	sendBatch func([]*pendingCommit)
+	session        [ringpb.SessionSize]byte
+	sendBatch      func([]*pendingCommit)
+	hasManyClients func() bool // see relay.Client
 	// requestInterval is the time.Duration between batches that the leader has last asked for.
 	requestInterval atomic.Int64
 
@@ -44,7 +50,7 @@ type commitQueue struct {
 	lastSendTime, silenceStart   time.Time
 	latencies                    [latencyCount]time.Duration // the newest first
 	queue                        []*pendingCommit
-	groupDueTime                 time.Time // unless it is zero, queue has members of a group, which are not paced
+	groupDueTime                 time.Time // unless it is zero, queue has members of a group, which have waited for the leader's interval
 	pacingTimer                  *time.Timer
 	batchWindow, operationWindow window
 	hasUnreportedRelease         bool
@@ -56,9 +62,18 @@ func (c *Client) GetGroupInterval() time.Duration {
 	c.commits.mutex.Lock()
 	defer c.commits.mutex.Unlock()
 	if time.Duration(c.commits.requestInterval.Load()) < minGroupInterval {
+		return c.commits.getSharedIntervalLocked()
+	}
+	return max(c.commits.getIntervalLocked(), c.commits.getSharedIntervalLocked())
+}
+
+// getSharedIntervalLocked returns the interval that limits the batches in flight of one of many clients, and otherwise zero.
+func (q *commitQueue) getSharedIntervalLocked() time.Duration {
+	if !q.hasManyClients() {
 		return 0
 	}
-	return c.commits.getIntervalLocked()
+	latency := q.getLatencyLocked()
+	return time.Duration(q.activeCount) * (latency * min(latency, queueingLatency) / queueingLatency)
 }
 
 // getIntervalLocked adds half of the leader's interval for each batch in flight, because a leader that is too slow to answer
@@ -70,9 +85,9 @@ func (q *commitQueue) getIntervalLocked() time.Duration {
 // getPacingDelayLocked returns how long the next batch must wait.
 func (q *commitQueue) getPacingDelayLocked() time.Duration {
 	if !q.groupDueTime.IsZero() {
-		return time.Until(q.groupDueTime)
+		return max(time.Until(q.groupDueTime), q.getSharedIntervalLocked()-time.Since(q.lastSendTime))
 	}
-	interval := q.getIntervalLocked()
+	interval := max(q.getIntervalLocked(), q.getSharedIntervalLocked())
 	if q.activeCount >= unpacedBatchCount {
 		interval = max(interval, time.Duration(q.activeCount)*max(batchInterval, q.getLatencyLocked()/latencyDivisor))
 	}
@@ -149,9 +164,12 @@ func (q *commitQueue) sendQueuedLocked() {
 			q.setPacingTimerLocked(delay)
 			return
 		}
-		count, size := 0, 0
+		count, size, maxSize := 0, 0, targetBatchSize
+		if q.hasManyClients() {
+			maxSize = sharedBatchSize
+		}
 		for ; count < len(q.queue); count++ {
-			if size += q.queue[count].transaction.SizeVT(); count > 0 && size > targetBatchSize {
+			if size += q.queue[count].transaction.SizeVT(); count > 0 && size > maxSize {
 				break
 			}
 		}

@@ -2,6 +2,7 @@ package ringclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,8 @@ const (
 	noLeaderTimeout   = 15 * time.Second
 )
 
-// discovery finds the leader, and notices an outage. It probes every member while a call lacks a leader or is slow.
+// discovery finds the leader, and notices an outage. It probes every member while a call lacks a leader or is slow. One of many
+// clients probes them in turn instead, and asks the member that a follower names, because their probes would delay the election.
 type discovery struct {
 	leader     atomic.Pointer[leader] // the last one found; nil during an outage
 	membership atomic.Pointer[ringpb.Membership]
@@ -45,6 +47,7 @@ type discovery struct {
 	isRunning     bool
 	slowCallCount int
 	probeInterval time.Duration
+	nextIndex     int // in addresses, of the member whose turn is next
 	// hasLeaderAnswered is reset by each round of probes.
 	hasLeaderAnswered bool
 
@@ -132,6 +135,9 @@ func (c *Client) startProbingLocked() {
 	if d := &c.discovery; !d.isRunning {
 		d.isRunning, d.probeInterval, d.members = true, minProbeInterval, map[string]*probeTimes{}
 		d.leaderTime, d.outageStart, d.hasLeaderAnswered = d.clock, d.clock, false
+		if d.nextIndex = 0; d.getTrustedLeader() != nil { // That member is first in addresses, and would answer late.
+			d.nextIndex = 1 + rand.N(max(len(d.addresses)-1, 1))
+		}
 		go func() {
 			for interval := c.probeMembers(); interval > 0 && c.sleep(c.lifetime, interval); {
 				interval = c.probeMembers()
@@ -156,29 +162,46 @@ func (c *Client) probeMembers() time.Duration {
 	}
 	answeringCount, isLeaderAnswering := 0, d.getTrustedLeader() != nil && d.hasLeaderAnswered
 	d.hasLeaderAnswered = false
+	takesTurns := c.relays.HasManyClients() && d.outage == nil
+	for range d.addresses {
+		address := d.addresses[d.nextIndex%len(d.addresses)]
+		if d.nextIndex++; c.startProbeLocked(address, false) && takesTurns {
+			break
+		}
+	}
 	for _, address := range d.addresses {
-		times := d.members[address]
-		if times == nil {
-			times = &probeTimes{lastAnswer: d.clock}
-			d.members[address] = times
-		}
-		if d.clock >= times.nextProbe {
-			times.nextProbe = d.clock + probeRepeatDelay
-			go c.probeInBackground(address, times)
-		}
-		if d.clock-times.lastAnswer < noMajorityTimeout {
+		if d.clock-d.getProbeTimesLocked(address).lastAnswer < noMajorityTimeout {
 			answeringCount++
 		}
 	}
 	c.updateOutageLocked(answeringCount)
 	interval := d.probeInterval
-	if d.probeInterval = min(interval+interval/4, maxProbeInterval); d.outage != nil || isLeaderAnswering {
+	if d.probeInterval = min(interval+interval/4, maxProbeInterval); d.outage != nil || isLeaderAnswering || takesTurns && d.getTrustedLeader() != nil {
 		interval = slowProbeInterval
-	} else if d.getTrustedLeader() != nil {
+	} else if takesTurns || d.getTrustedLeader() != nil {
 		interval = maxProbeInterval
 	}
 	d.clock += interval
 	return interval
+}
+
+func (d *discovery) getProbeTimesLocked(address string) *probeTimes {
+	if d.members[address] == nil {
+		d.members[address] = &probeTimes{lastAnswer: d.clock}
+	}
+	return d.members[address]
+}
+
+// startProbeLocked reports false if a recent probe of the member is unanswered.
+func (c *Client) startProbeLocked(address string, isNamed bool) bool {
+	d := &c.discovery
+	times := d.getProbeTimesLocked(address)
+	if d.clock < times.nextProbe {
+		return false
+	}
+	times.nextProbe = d.clock + probeRepeatDelay
+	go c.probeInBackground(address, times, isNamed)
+	return true
 }
 
 func (c *Client) updateOutageLocked(answeringCount int) {
@@ -210,10 +233,11 @@ func (c *Client) updateOutageLocked(answeringCount int) {
 	d.outage = outage
 }
 
-func (c *Client) probeInBackground(address string, times *probeTimes) {
+// probeInBackground also probes the leader that the answer names, unless another answer has named address itself.
+func (c *Client) probeInBackground(address string, times *probeTimes, isNamed bool) {
 	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout)
 	defer cancel()
-	_, err := c.probeMember(ctx, address)
+	header, err := c.probeMember(ctx, address)
 	d := &c.discovery
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -222,6 +246,10 @@ func (c *Client) probeInBackground(address string, times *probeTimes) {
 	}
 	if err == nil {
 		times.lastAnswer = d.clock
+	}
+	named, current := d.membership.Load().FindByID(header.GetLeaderId()), d.leader.Load()
+	if named != nil && !isNamed && (current == nil || header.Term > current.term || header.Term == current.term && current.isSuspected.Load()) {
+		c.startProbeLocked(named.Address, true)
 	}
 }
 
@@ -239,7 +267,7 @@ func (c *Client) probeMember(ctx context.Context, address string) (*ringpb.Heade
 	if response.Header.GetIsLeader() {
 		c.observeHeader(response.Header)
 		c.observeLeader(address, response.Header)
-	} else if response.Header.GetIsStandby() {
+	} else if c.relays.ObserveHeader(response.Header); response.Header.GetIsStandby() {
 		c.observeStandby(address, response.Header)
 	}
 	return response.Header, nil

@@ -14,7 +14,7 @@ import (
 // are idle, because a busy client gains more by sharing requests, and receipts multiply the leader's messages.
 func (c *Client) NewTicket() (ticket receipt.Ticket) {
 	c.commits.mutex.Lock()
-	isIdle := c.commits.activeCount == 0 && c.commits.requestInterval.Load() == 0
+	isIdle := c.commits.activeCount == 0 && c.commits.requestInterval.Load() == 0 && !c.relays.HasManyClients()
 	c.commits.mutex.Unlock()
 	if target := c.discovery.getTrustedLeader(); isIdle && target != nil {
 		rand.Read(ticket.ID[:])

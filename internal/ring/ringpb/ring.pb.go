@@ -79,6 +79,7 @@ type Header struct {
 	HasFeed              bool                   `protobuf:"varint,15,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	RequestRate          uint32                 `protobuf:"varint,17,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`                // the commits and reads a second that the member has recently had, relayed ones included
 	SlowMemberIds        []uint64               `protobuf:"varint,18,rep,packed,name=slow_member_ids,json=slowMemberIds,proto3" json:"slow_member_ids,omitempty"` // according to the leader
+	LeaderId             uint64                 `protobuf:"varint,19,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`                         // only in a follower's answer to a probe: the member that it follows, or zero
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -230,6 +231,13 @@ func (x *Header) GetSlowMemberIds() []uint64 {
 		return x.SlowMemberIds
 	}
 	return nil
+}
+
+func (x *Header) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
 }
 
 type Member struct {
@@ -3608,7 +3616,7 @@ var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/ring/ringpb/ring.proto\x12\vpumalo.ring\"\a\n" +
-	"\x05Empty\"\xd3\x04\n" +
+	"\x05Empty\"\xf0\x04\n" +
 	"\x06Header\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -3630,7 +3638,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\rhas_undecided\x18\x0e \x01(\bR\fhasUndecided\x12\x19\n" +
 	"\bhas_feed\x18\x0f \x01(\bR\ahasFeed\x12!\n" +
 	"\frequest_rate\x18\x11 \x01(\rR\vrequestRate\x12&\n" +
-	"\x0fslow_member_ids\x18\x12 \x03(\x04R\rslowMemberIds\"e\n" +
+	"\x0fslow_member_ids\x18\x12 \x03(\x04R\rslowMemberIds\x12\x1b\n" +
+	"\tleader_id\x18\x13 \x01(\x04R\bleaderId\"e\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
