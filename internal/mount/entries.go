@@ -103,7 +103,7 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 		}
 		unlink := func(r *request) error {
 			err := fs.openFiles.Unlink(r, r.getCaller(), r.getName(name), fs.inodes.findIdentity(r.Inode.NewEntry(name)))
-			if isStale(err) && r.isRemovingTree(name) {
+			if isStale(err) && !r.GetThread().IsSMBServer && r.isRemovingTree(name) { // smbd unlinks every name in that way.
 				return fs.openFiles.UnlinkInRemovedTree(r, r.getCaller(), r.getName(name))
 			}
 			return err

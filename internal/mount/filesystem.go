@@ -48,6 +48,7 @@ type fileSystem struct {
 	// sizeRefreshers has the ID of each thread that is in refreshSize.
 	sizeRefreshers sync.Map
 
+	smbClients       smbTable
 	watches          watchState
 	interruptedCalls interruptedCalls
 	canSuspend       bool

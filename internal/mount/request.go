@@ -24,6 +24,10 @@ func (r *request) isRemovingTree(name string) bool {
 }
 
 func (r *request) getCaller() openfile.Caller {
-	caller := r.GetThread()
-	return openfile.Caller{ThreadID: r.Caller.Pid, ProcessID: caller.ProcessID, Credentials: &caller.Credentials}
+	thread := r.GetThread()
+	caller := openfile.Caller{ThreadID: r.Caller.Pid, ProcessID: thread.ProcessID, Credentials: &thread.Credentials}
+	if thread.IsSMBServer {
+		return r.fs.smbClients.getClient(caller)
+	}
+	return caller
 }

@@ -27,7 +27,8 @@ func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, 
 		case attributes == namespace.Attributes{}:
 			state, err = r.readState()
 		case r.Inode.IsFile():
-			state, err = r.Inode.State.file.SetAttributes(r, r.getCaller(), attributes)
+			caller, attributes := r.getTimeSetter(attributes)
+			state, err = r.Inode.State.file.SetAttributes(r, caller, attributes)
 		default:
 			state, err = r.editAttributes(attributes.Apply)
 		}

@@ -67,11 +67,16 @@ func (w workstation) CanMapDirectHandles() bool {
 	return w.fs.Kernel.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
-func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error) {
+func (w workstation) ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error) {
+	if openfile.IsSMBClient(processID) {
+		return 0, 0, w.fs.smbClients.checkClient(processID)
+	}
 	return process.ReadOrigin(processID)
 }
 
-func (workstation) WasKilled(threadID uint32) bool { return process.WasKilled(threadID) }
+func (w workstation) WasKilled(threadID uint32) bool {
+	return process.WasKilled(threadID) || w.fs.smbClients.isDisconnected(threadID)
+}
 
 func (workstation) IsExiting(threadID uint32) bool { return process.IsExiting(threadID) }
 
@@ -91,7 +96,10 @@ func (workstation) IsMappedWritable(inodeNumber uint64) bool {
 	return process.IsMappedWritable(inodeNumber)
 }
 
-func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
+func (w workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
+	if openfile.IsSMBClient(processID) {
+		return slices.ContainsFunc(w.fs.smbClients.listServers(processID), func(serverID uint32) bool { return w.HoldsDescriptor(serverID, inodeNumber, matches) })
+	}
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
 		return matches(decodeOpenFlags(descriptor.Flags), descriptor.Offset)
 	})

@@ -24,6 +24,7 @@ const (
 
 // Close is one close of a descriptor, duplicates and inherited ones included. lockOwnerID is the closing process's.
 func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) error {
+	caller = h.resolveCaller(caller)
 	return cmp.Or(h.closeDescriptor(ctx, caller, lockOwnerID), h.takeLostAppendsError(caller.ProcessID))
 }
 
@@ -254,6 +255,7 @@ func (f *File) saveOwnWrites(ctx context.Context, processID uint32, others ...*c
 // Sync is fsync or msync. It publishes the writes through the handle, and the caller's through any other.
 func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 	f := h.file
+	caller = h.resolveCaller(caller)
 	h.detectMapping(caller.ProcessID)
 	f.resolveMappedOrigin()
 	f.group.editMu.Lock()

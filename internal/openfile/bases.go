@@ -134,9 +134,9 @@ func (t *Table) isOwnVersion(credentials *namespace.Credentials, node tree.Node)
 }
 
 // readsFirst reports an open that reads what it changes, like that of a database. A scene editor saves what it has in
-// memory through such a descriptor.
+// memory through such a descriptor. For an SMB client, checkFirstSMBChange tells the two apart.
 func (h *Handle) readsFirst() bool {
-	return h.intent.Reads && !h.intent.Truncates && !h.intent.IsNew && h.rule != namespace.RuleScene
+	return h.intent.Reads && !h.intent.Truncates && !h.intent.IsNew && (h.rule != namespace.RuleScene || IsSMBClient(h.opener.id))
 }
 
 // checkBase refuses an open for writing if the opener's base is outdated.
@@ -238,6 +238,7 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 		if content := bases.getContent(node.Identity); !known.isKnown() && content.isKnown() {
 			known = content // It has read the file under another name.
 		}
+		known.isUnconfirmed = known.isUnconfirmed || o.opener.mayHoldUnknownVersion(known, o.rule)
 		bases.set(name, o.beginReloadLocked(known, node), isScene)
 	case (!o.isUnchecked || (o.intent.Reads && !known.isKnown())) && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
 		// A program such as cp replaces someone else's scene without having read any version.

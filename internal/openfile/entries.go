@@ -330,6 +330,9 @@ func (c entryChange) examineName(ctx context.Context, used *usedName) (*displace
 // examineRemoval refuses to unlink or move a file that someone else has saved since the caller read it, because editors
 // do that to create it again. Where it does not refuse, it notes the version that the caller may not have read.
 func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutdated bool) error {
+	if c.mayHoldUnknownVersion(used.known, used.rule) {
+		return c.examineUnknownRemoval(ctx, used)
+	}
 	if (!isOutdated && !used.known.isUnconfirmed) || !used.known.isKnown() || used.rule == namespace.RuleDescriptorOnly {
 		return nil
 	}

@@ -54,7 +54,7 @@ type System interface {
 	// ReadProcess returns the parent of a process, and a start time that tells it from a later one with the same ID.
 	// It fails with fs.ErrNotExist once the process is gone, and may block while the process closes files in execve.
 	ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error)
-	// WasKilled reports whether the thread is exiting because of a signal.
+	// WasKilled reports whether the thread is exiting because of a signal, or is an smbd that has lost its connection.
 	WasKilled(threadID uint32) bool
 	// IsExiting reports whether the thread is exiting, for any reason. It does not block.
 	IsExiting(threadID uint32) bool

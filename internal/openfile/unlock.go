@@ -238,8 +238,8 @@ func (h *Handle) NeedsClose(lockOwnerID uint64) bool {
 func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) error {
 	f, t := h.file, h.file.table
 	held := f.findLock(getOwner(lock))
-	if held == nil {
-		return nil
+	if caller = h.resolveCaller(caller); held == nil || (IsSMBClient(caller.ProcessID) && t.System.WasKilled(caller.ThreadID)) {
+		return nil // An smbd that has lost its connection closes the file next, which withholds its writes and ends the lock.
 	}
 	start, end := getRange(lock)
 	guardedErr := t.saveGuardedWrites(ctx, caller, held, byteRange{start, end})

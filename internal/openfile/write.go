@@ -40,7 +40,7 @@ type edit struct {
 // beginWrite returns the calling process, with editMu locked.
 func (h *Handle) beginWrite(caller Caller) *process {
 	t, writer := h.file.table, h.opener
-	if caller.ProcessID != 0 && caller.ProcessID != writer.id {
+	if caller = h.resolveCaller(caller); caller.ProcessID != 0 && caller.ProcessID != writer.id {
 		writer = t.findProcess(caller, true)
 	}
 	h.file.group.editMu.Lock()
@@ -139,6 +139,9 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	f := h.file
 	if h.failure != nil && !change.isMapped {
 		return h.failure
+	}
+	if err := h.checkFirstSMBChange(ctx, change); err != nil {
+		return err
 	}
 	writer := author{h.opener, h.credentials}
 	if change.writer != nil {

@@ -22,6 +22,8 @@ type Status struct {
 	IsTerminating bool
 	// IsKilled reports a pending signal that ends the thread as soon as its system call returns.
 	IsKilled bool
+	// IsSMBServer reports a thread of Samba's smbd.
+	IsSMBServer bool
 }
 
 const terminationSignals = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGKILL-1) | 1<<(unix.SIGTERM-1)
@@ -33,7 +35,7 @@ func ReadStatus(threadID uint32) (Status, error) {
 		return Status{}, err
 	}
 	status := Status{ProcessID: uint32(parseField(text, "Tgid", 10)), ProcessGroupID: uint32(parseField(text, "NSpgid", 10))}
-	status.ParentID = uint32(parseField(text, "PPid", 10))
+	status.ParentID, status.IsSMBServer = uint32(parseField(text, "PPid", 10)), isSMBServer(text)
 	for field := range strings.FieldsSeq(findField(text, "Groups")) {
 		group, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {

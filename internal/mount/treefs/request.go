@@ -137,6 +137,7 @@ func (r *Request[State]) Finish() {
 type Thread struct {
 	ProcessID, ProcessGroupID uint32 // zero if unknown
 	Credentials               namespace.Credentials
+	IsSMBServer               bool
 	readTime                  time.Time
 }
 
@@ -155,7 +156,7 @@ func (r *Request[State]) loadThread() *Thread {
 	}
 	status, _ := process.ReadStatus(r.Caller.Pid) // An unknown thread has no supplementary groups.
 	current := &Thread{
-		ProcessID: status.ProcessID, ProcessGroupID: status.ProcessGroupID, readTime: time.Now(),
+		ProcessID: status.ProcessID, ProcessGroupID: status.ProcessGroupID, IsSMBServer: status.IsSMBServer, readTime: time.Now(),
 		Credentials: *namespace.NewCredentials(r.Caller.Uid, r.Caller.Gid, status.Groups),
 	}
 	fs.threads.Set(r.Caller, current)
