@@ -65,17 +65,6 @@ func (p *plan) requestRoot(requested *item) bool {
 	return false
 }
 
-// refreshRoot loads a file again that the task has used, if others that it has used have turned out to be changed.
-func (p *plan) refreshRoot(f *file) {
-	if p.isRefresh && f.isUsed && !f.isLoading && p.getRoom(p.level) >= RootEstimateBytes && !p.source.IsPreloaded(p.key.Index, f.identity) {
-		// It is charged like a new file, and loaded again only after a further use.
-		p.expireCharge(&f.dataCharge)
-		renewed := &file{item: item{identity: f.identity, name: f.name, parent: f.parent}, suffix: f.suffix}
-		p.files[f.identity] = renewed
-		p.requestRoot(&renewed.item)
-	}
-}
-
 func (p *plan) addLoad(requested *item) {
 	requested.isRequested, requested.isLoading, p.loads = true, true, append(p.loads, requested)
 }

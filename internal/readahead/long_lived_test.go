@@ -1,6 +1,7 @@
 package readahead
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,5 +69,41 @@ func TestLoadAfterOneWithAProfileIsWalkedAtOnce(t *testing.T) {
 		f.missedCount = 0
 		f.readFiles(unlisted)
 		assert.Less(t, f.missedCount, 6)
+	})
+}
+
+func TestRepeatedLoadGetsChangedAndReplacedFilesWithTheirData(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const directoryCount, filesPerDirectory = 8, 10
+		var files []*fakeNode
+		for index := range directoryCount {
+			files = append(files, f.addFiles(fmt.Sprintf("/shot/%d", index), ".usda", filesPerDirectory, 40*kiB)...)
+		}
+		f.readFiles(files)
+		files[0].isLeased = false
+		for index := filesPerDirectory; index < len(files); index += filesPerDirectory {
+			replaced := files[index]
+			replaced.isLeased, replaced.parent.isLeased, replaced.parent.isFound = false, false, false
+			replaced.parent.children = replaced.parent.children[1:]
+			replaced.parent.Root.Content.Size--
+			delete(f.byPath, replaced.path)
+			files[index] = f.addFile(replaced.path, 40*kiB)
+			files[index].Pointer.Version[0]++
+		}
+		f.missedCount, f.missedBytes = 0, 0
+		f.readFiles(files)
+		assert.LessOrEqual(t, f.missedCount, 2)
+		assert.Zero(t, f.missedBytes)
+	})
+}
+
+func TestDirectoryThatAProfileLacksCostsOneWait(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		listed, unlisted := f.addFiles("/shot", ".usda", 100, kiB), f.addFiles("/asset", ".usda", 6, kiB)
+		f.listFiles(listed)
+		f.readFiles(listed)
+		f.missedCount = 0
+		f.readFiles(unlisted)
+		assert.LessOrEqual(t, f.missedCount, 2, "the directory and its first file")
 	})
 }

@@ -60,6 +60,7 @@ type task struct {
 
 	walkState
 	listState
+	refreshState
 }
 
 type thread struct {
@@ -78,7 +79,9 @@ type item struct {
 	// isRequested is set once a load has been started.
 	isRequested, isLoading bool
 	// isFound is set once the task has looked it up or read it.
-	isFound    bool
+	isFound bool
+	// useNumber is its position in usedItems, from 1, or zero.
+	useNumber  int
 	rootCharge charge
 }
 
@@ -163,6 +166,7 @@ func (t *task) forgetNodes() {
 	t.forgetCount, t.listedEntryCount = t.forgetCount+1, 0
 	t.files, t.directories, t.threads = map[id.Identity]*file{}, map[id.Identity]*directory{}, map[uint32]*thread{}
 	t.classes, t.suffixUses, t.walkState = map[classKey]*class{}, map[string]int{}, newWalkState()
+	t.refreshState = refreshState{}
 }
 
 func (t *task) isFull() bool {
@@ -252,6 +256,7 @@ func (t *task) markEntered(d *directory) {
 		d.parent.enteredChildCount++
 		d.parent.enteredNames = [2]string{d.parent.enteredNames[1], d.name}
 	}
+	t.appendUsedItem(&d.item)
 	d.countUse(0)
 }
 
@@ -296,10 +301,14 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		if child.parent != d || child.name != entry.Name {
 			child.moveTo(d, entry.Name)
 		}
+		if !isCached {
+			t.refreshAfter(&child.item)
+		}
 		if child.enterTime.IsZero() {
 			t.markEntered(child)
 			t.moveWalk(&child.item, !isCached)
 		}
+		t.markFound(&child.item)
 	default:
 		f, thread := t.findFile(entry.Identity, d, entry.Name), t.findThread(threadID)
 		if previous := thread.foundFile; previous != f && previous != nil {
@@ -312,9 +321,10 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		if !isCached && !f.isRequested && t.resumeBytes > 0 {
 			t.missCountWithoutRoom++
 		}
-		isOutdated := f.isUsed && !isCached
-		t.hasOutdatedFiles = t.hasOutdatedFiles || isOutdated
-		if !f.isFound || !isCached && (!isOutdated || time.Since(t.refreshTime) >= refreshInterval) {
+		if !isCached {
+			t.refreshAfter(&f.item)
+		}
+		if !f.isFound || !isCached && !f.isUsed {
 			t.passLocalRanges(f)
 			t.markFound(&f.item)
 			t.moveWalk(&f.item, !isCached)
@@ -370,6 +380,7 @@ func (t *task) useFile(f *file) {
 	}
 	f.isUsed, t.usedFileCount, t.tickUseCount = true, t.usedFileCount+1, t.tickUseCount+1
 	t.suffixUses[f.suffix] = t.usedFileCount
+	t.appendUsedItem(&f.item)
 	f.parent.countUse(1)
 	t.recordHost(f.parent)
 	t.recordListedUse(f)
@@ -385,10 +396,6 @@ func (t *task) openFile(node tree.Node, locate Locator) *file {
 		parent, name := t.findParent(locate())
 		f = t.findFile(node.Identity, parent, name)
 	}
-	if f.node.Exists() && f.node.Pointer.Version != node.Pointer.Version { // What was predicted of the other version is wasted.
-		t.expireCharge(&f.dataCharge)
-		f.readBytes, f.streams, f.head, f.unread, f.dataCharge = 0, nil, nil, nil, charge{}
-	}
 	if !f.isFound {
 		t.markEntered(f.parent)
 		t.passLocalRanges(f)
@@ -398,10 +405,19 @@ func (t *task) openFile(node tree.Node, locate Locator) *file {
 	if f.readBytes == 0 && !f.node.Exists() {
 		t.earnedBytes += (getRootBytes(node) - rootOverheadBytes) / denseDivisor
 	}
+	t.setVersion(f, node)
+	return f
+}
+
+// setVersion counts what was predicted of another version as wasted.
+func (t *task) setVersion(f *file, node tree.Node) {
+	if f.node.Exists() && f.node.Pointer.Version != node.Pointer.Version {
+		t.expireCharge(&f.dataCharge)
+		f.readBytes, f.streams, f.head, f.unread, f.dataCharge = 0, nil, nil, nil, charge{}
+	}
 	if f.node = stripContent(node); f.class == nil {
 		f.class = t.findClass(f)
 	}
-	return f
 }
 
 func (t *task) recordFirstRead(f *file) {

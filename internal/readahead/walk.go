@@ -36,8 +36,6 @@ const (
 	resumeDivisor = 32
 	// A task that skips parts of its files gets minClassWindow of a class's unopened files, and more as it reads those.
 	minClassWindow = 4 << 20
-	// refreshInterval is the least time between two passes that load again what has changed.
-	refreshInterval = time.Second
 )
 
 type walkState struct {
@@ -47,9 +45,6 @@ type walkState struct {
 	hasMissed, hasNewMiss bool
 	// resumeBytes, if not zero, is the value of refundedBytes at which the last pass is worth repeating.
 	resumeBytes int64
-	// hasOutdatedFiles is set if a file that the task has used before is no longer cached.
-	hasOutdatedFiles bool
-	refreshTime      time.Time
 	// missPosition, if not nil, is a directory in which the task has waited, and which no pass has completed since.
 	missPosition *directory
 	// maxWastedTileBytes is the waste of the smallest file of tiles for which the last pass had no room.
@@ -127,7 +122,7 @@ type plan struct {
 
 	// isOutOfRoom ends the pass. isIncomplete is set if it has left out anything for lack of room.
 	isOutOfRoom, isIncomplete bool
-	isRefresh, isScattered    bool
+	isScattered               bool
 	// lacksRoots is set if it has left out a root.
 	lacksRoots bool
 	// awaitsRoom is set until enough has been refunded for a large batch of roots.
@@ -159,11 +154,10 @@ func (t *task) runPlanner() time.Duration {
 	t.updateBacking()
 	p.planPartialFiles()
 	p.planPendingFiles(maxPrecedingTiledCount)
-	if t.hasOutdatedFiles && time.Since(t.refreshTime) >= refreshInterval {
-		p.isRefresh, t.hasOutdatedFiles, t.refreshTime = true, false, time.Now()
-	}
-	if t.position != nil && (p.isRefresh || t.mayWalk()) {
+	if t.position != nil && t.mayWalk() {
 		p.planWalk()
+	} else {
+		p.planMissPosition()
 	}
 	if p.planTiledFiles() {
 		p.isIncomplete = true
@@ -189,23 +183,34 @@ func (t *task) runPlanner() time.Duration {
 func (t *task) planNearMiss() {
 	t.mu.Lock()
 	t.applyPendingUpdates()
-	p := &plan{task: t, isScattered: t.hasScatteredClass(), maxVisitCount: maxNearVisitCount, level: confidenceHigh}
-	if d := t.missPosition; d != nil && t.mayWalk() {
-		p.top = d
-		p.visitDirectory(d, nil, false)
-		p.isSecondSweep, p.level, p.visitCount = true, confidenceMedium, 0
-		if p.visitDirectory(d, nil, false); t.missPosition == d && !d.isLoading && !d.isListing && p.loadingCount == 0 {
-			t.missPosition = nil
-		}
-	}
+	p := &plan{task: t}
+	p.planMissPosition()
 	p.startLoads()
 	t.mu.Unlock()
 	t.sendProposals(p.proposals)
 }
 
+// planMissPosition also serves a task that a profile leads, since a miss shows that the profile lacks the directory, or is late.
+func (p *plan) planMissPosition() {
+	d := p.missPosition
+	if d == nil || p.isOnlyWriting() {
+		return
+	}
+	near := &plan{task: p.task, isScattered: p.hasScatteredClass(), maxVisitCount: maxNearVisitCount, level: confidenceHigh, top: d}
+	near.visitDirectory(d, nil, false)
+	near.isSecondSweep, near.level, near.visitCount = true, confidenceMedium, 0
+	if near.visitDirectory(d, nil, false); p.missPosition == d && !d.isLoading && !d.isListing && near.loadingCount == 0 {
+		p.missPosition = nil
+	}
+	p.loads, p.listings, p.proposals = append(p.loads, near.loads...), append(p.listings, near.listings...), append(p.proposals, near.proposals...)
+	p.tiledFiles, p.tileRefundBytes = append(p.tiledFiles, near.tiledFiles...), p.tileRefundBytes+near.tileRefundBytes
+}
+
+func (t *task) isOnlyWriting() bool { return t.hasWritten && t.usedFileCount == 0 }
+
 // mayWalk is false for a task that only writes, and for one that a profile leads.
 func (t *task) mayWalk() bool {
-	return (!t.hasWritten || t.usedFileCount > 0) && !t.isFollowingProfile()
+	return !t.isOnlyWriting() && !t.isFollowingProfile()
 }
 
 func (p *plan) planWalk() {
@@ -357,9 +362,7 @@ func (p *plan) visitFile(d *directory, entry version.Entry) {
 	}
 	switch {
 	case f.isFound && !f.node.Exists() && !f.isRequested: // The task is loading it, or needs only its attributes.
-		p.refreshRoot(f)
 	case p.requestRoot(&f.item):
-		p.refreshRoot(f)
 		p.proposeData(f, p.level)
 	case f.isLoading:
 		p.loadingCount++
