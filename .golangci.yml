@@ -17,10 +17,11 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,boundedcache,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,boundedcache,errkind,goroutine,health,id,lazyregexp,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
+            - github.com/pumalo/pumalo/internal/lazyregexp
             - github.com/pumalo/pumalo/internal/process
             - github.com/pumalo/pumalo/internal/receipt
             - github.com/pumalo/pumalo/internal/rpc
@@ -168,6 +169,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/lazyregexp
             - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/bulk
             - github.com/pumalo/pumalo/internal/changefeed
@@ -210,6 +212,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/lazyregexp
             - github.com/pumalo/pumalo/internal/acl
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/audit

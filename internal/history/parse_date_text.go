@@ -2,20 +2,20 @@ package history
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 )
 
 var (
 	// clockPattern captures a time of day, and what precedes and follows it.
-	clockPattern = regexp.MustCompile(`^(.*?)(?:^| )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))(?: |$)(.*)$`)
-	dayPattern   = regexp.MustCompile(`^(\d\d?)(?:st|nd|rd|th|\.)?$`)
-	yearPattern  = regexp.MustCompile(`^\d{4}$`)
-	zonePattern  = regexp.MustCompile(`^(?:` + zoneSyntax + `)$`)
+	clockPattern = lazyregexp.New(`^(.*?)(?:^| )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))(?: |$)(.*)$`)
+	dayPattern   = lazyregexp.New(`^(\d\d?)(?:st|nd|rd|th|\.)?$`)
+	yearPattern  = lazyregexp.New(`^\d{4}$`)
+	zonePattern  = lazyregexp.New(`^(?:` + zoneSyntax + `)$`)
 )
 
 // matchesName reports whether word is name, or an abbreviation of at least three letters.
@@ -40,7 +40,7 @@ func findName[Value interface {
 // timePattern. Without a year it is the latest such date up to now. Other text is returned unchanged.
 func rewriteNamedMonth(text string, now time.Time) (string, error) {
 	dateText, clock, zone := text, "00:00", ""
-	if match := clockPattern.FindStringSubmatch(text); match != nil {
+	if match := clockPattern().FindStringSubmatch(text); match != nil {
 		dateText, clock = match[1]+" "+match[3], match[2]
 	}
 	var year, dayNumber int
@@ -50,17 +50,17 @@ func rewriteNamedMonth(text string, now time.Time) (string, error) {
 		word = strings.TrimSuffix(word, ",")
 		namedMonth, isMonth := findName(word, time.January, time.December)
 		weekday, isWeekday := findName(word, time.Sunday, time.Saturday)
-		switch dayMatch := dayPattern.FindStringSubmatch(word); {
+		switch dayMatch := dayPattern().FindStringSubmatch(word); {
 		case isMonth && month == 0:
 			month = namedMonth
 		case isWeekday:
 			weekdays = append(weekdays, weekday)
 		case dayMatch != nil && dayNumber == 0:
 			dayNumber, _ = strconv.Atoi(dayMatch[1])
-		case yearPattern.MatchString(word) && year == 0:
+		case yearPattern().MatchString(word) && year == 0:
 			year, _ = strconv.Atoi(word)
 		case word == "at":
-		case zonePattern.MatchString(word) && zone == "":
+		case zonePattern().MatchString(word) && zone == "":
 			zone = " " + word
 		default:
 			return text, nil

@@ -3,11 +3,11 @@ package history
 import (
 	"cmp"
 	"errors"
-	"regexp"
 	"strings"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 	"github.com/pumalo/pumalo/internal/quantity"
 )
 
@@ -22,15 +22,15 @@ var (
 	errNotTime = errkind.Invalid.Errorf("not a time")
 
 	// timePattern captures a date, a time of day, and a UTC offset with a second zone or else a zone's abbreviation, each of which is optional.
-	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:last )?(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
+	timePattern = lazyregexp.New(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:last )?(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
 		`(?:(?:^|[t _-]| at |, )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))` +
 		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: (` + zoneSyntax + `))?| (` + zoneSyntax + `))?)?$`)
 	// dateWordPattern matches the last words that look like the abbreviation of a zone.
-	dateWordPattern  = regexp.MustCompile(` (sat|last|next|past|oct|sept|night)$`)
+	dateWordPattern  = lazyregexp.New(` (sat|last|next|past|oct|sept|night)$`)
 	meridiemReplacer = strings.NewReplacer(" a.m.", " am", " p.m.", " pm")
 
-	bareNumberPattern    = regexp.MustCompile(`^\d+$`)
-	ambiguousDatePattern = regexp.MustCompile(`^\d\d?(/\d\d?(/\d+)?|[.-]\d\d?[.-]\d{4})( .*)?$`)
+	bareNumberPattern    = lazyregexp.New(`^\d+$`)
+	ambiguousDatePattern = lazyregexp.New(`^\d\d?(/\d\d?(/\d+)?|[.-]\d\d?[.-]\d{4})( .*)?$`)
 )
 
 func normalizeText(text string) string {
@@ -81,13 +81,13 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	match := timePattern.FindStringSubmatch(text)
+	match := timePattern().FindStringSubmatch(text)
 	switch {
-	case bareNumberPattern.MatchString(text):
+	case bareNumberPattern().MatchString(text):
 		return time.Time{}, errkind.Invalid.Errorf("a number alone is ambiguous: write @%[1]s for a commit index, or a duration such as %[1]sm", text)
-	case ambiguousDatePattern.MatchString(text):
+	case ambiguousDatePattern().MatchString(text):
 		return time.Time{}, errkind.Invalid.Errorf("the order of day and month is ambiguous: write the date as YYYY-MM-DD")
-	case match != nil && match[3] != "" && dateWordPattern.MatchString(text):
+	case match != nil && match[3] != "" && dateWordPattern().MatchString(text):
 		return time.Time{}, errkind.Invalid.Errorf("write the day before the time of day")
 	case match == nil || text == "" || text == "yesterday":
 		return time.Time{}, errNotTime

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
@@ -24,11 +24,11 @@ const (
 	maxSnapshotsPerUser = 1000
 )
 
-var snapshotNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._+:-]*$`)
+var snapshotNamePattern = lazyregexp.New(`^[\pL\pN][\pL\pN._+:-]*$`)
 
 // hasSnapshotNameSyntax checks the length apart, because a counted repetition of these classes compiles to 2 MB.
 func hasSnapshotNameSyntax(name string) bool {
-	return utf8.RuneCountInString(name) <= 63 && snapshotNamePattern.MatchString(name)
+	return utf8.RuneCountInString(name) <= 63 && snapshotNamePattern().MatchString(name)
 }
 
 // Snapshot is a named commit index, which is retained until the snapshot is deleted or expires.

@@ -10,10 +10,10 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"regexp"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -23,11 +23,11 @@ const CertificateLifetime = 365 * 24 * time.Hour
 // validityStart precedes every clock, so that a machine whose clock is behind accepts a new certificate.
 var validityStart = time.Unix(0, 0)
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+var namePattern = lazyregexp.New(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // ValidateName returns errkind.Invalid unless name may be a node's name.
 func ValidateName(name string) error {
-	if !namePattern.MatchString(name) {
+	if !namePattern().MatchString(name) {
 		return errkind.Invalid.Errorf("node name %q must be 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit", name)
 	}
 	return nil

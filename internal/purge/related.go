@@ -3,22 +3,22 @@ package purge
 import (
 	"context"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
 var (
 	// copyMarkerPattern matches what editors add to a name whose extension they replace or move.
-	copyMarkerPattern = regexp.MustCompile(`(?i)bak|backup|autosave|recover|tmp|temp|sw[a-px]|orig|old|save|~|#`)
+	copyMarkerPattern = lazyregexp.New(`(?i)bak|backup|autosave|recover|tmp|temp|sw[a-px]|orig|old|save|~|#`)
 	// anonymousPattern matches the temporary names that do not contain the file's own: those of GLib, sed, mktemp and office programs.
-	anonymousPattern = regexp.MustCompile(`(?i)^(\.goutputstream-.*|sed[[:alnum:]]{6}|\.?te?mp.*|.*\.te?mp)$`)
+	anonymousPattern = lazyregexp.New(`(?i)^(\.goutputstream-.*|sed[[:alnum:]]{6}|\.?te?mp.*|.*\.te?mp)$`)
 )
 
 // cutWord removes from name the first occurrence of word that no letter or digit adjoins.
@@ -40,7 +40,7 @@ func isDerivedName(original, candidate string) bool {
 		return candidate != original
 	}
 	rest, hasStem := cutWord(candidate, strings.TrimSuffix(original, path.Ext(original)))
-	return hasStem && copyMarkerPattern.MatchString(rest)
+	return hasStem && copyMarkerPattern().MatchString(rest)
 }
 
 // addRelatedPaths lists the files, present or deleted, in which an editor may have kept the content of the purged files. They
@@ -100,7 +100,7 @@ func (b *planner) listRelatedEntries(directory *lineage) (related []pastEntry) {
 		}
 		_, isConcurrent := entry.intersect(lifetime)
 		isDerived := slices.ContainsFunc(originals, func(original string) bool { return isDerivedName(original, entry.Name) })
-		if isDerived || isConcurrent && entry.end < b.getAllIndexes().end && nameCounts[entry.Identity] == 1 && anonymousPattern.MatchString(entry.Name) {
+		if isDerived || isConcurrent && entry.end < b.getAllIndexes().end && nameCounts[entry.Identity] == 1 && anonymousPattern().MatchString(entry.Name) {
 			related = append(related, entry)
 		}
 	}

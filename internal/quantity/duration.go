@@ -1,12 +1,12 @@
 package quantity
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 )
 
 var (
-	termPattern   = regexp.MustCompile(`^(\d+(?:\.\d+)?)[ _-]?([a-z]+)[ _-]?`)
+	termPattern   = lazyregexp.New(`^(\d+(?:\.\d+)?)[ _-]?([a-z]+)[ _-]?`)
 	durationUnits = map[string]time.Duration{
 		"ms": time.Millisecond,
 		"s":  time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
@@ -31,7 +31,7 @@ var (
 	conjunctionReplacer = strings.NewReplacer(", and ", " ", " and ", " ", ", ", " ")
 
 	// monthPattern matches the unit M, which is a month for systemd and others, unless hours precede it.
-	monthPattern = regexp.MustCompile(`^[^hH]*\d[ _-]?M(?:[^a-zA-Z]|$)`)
+	monthPattern = lazyregexp.New(`^[^hH]*\d[ _-]?M(?:[^a-zA-Z]|$)`)
 )
 
 // ParseDuration is time.ParseDuration without a negative sign, and with days, weeks and words, as in "7d" or "2 weeks".
@@ -51,7 +51,7 @@ func ParseDuration(text string) (time.Duration, error) {
 
 // CheckDurationUnits fails if a text that SumDurationTerms accepts has an ambiguous unit.
 func CheckDurationUnits(text string) error {
-	if monthPattern.MatchString(text) {
+	if monthPattern().MatchString(text) {
 		return errkind.Invalid.Errorf("%q has the unit M, which may mean minutes or months; write m for minutes, or a number of days", text)
 	}
 	return nil
@@ -61,7 +61,7 @@ func CheckDurationUnits(text string) error {
 func SumDurationTerms(text string) (sum time.Duration, isValid bool) {
 	text = strings.Join(strings.Fields(strings.ToLower(text)), " ")
 	for text = numberWordReplacer.Replace(" " + conjunctionReplacer.Replace(text))[1:]; text != ""; isValid = true {
-		term := termPattern.FindStringSubmatch(text)
+		term := termPattern().FindStringSubmatch(text)
 		if term == nil || durationUnits[term[2]] == 0 {
 			return 0, false
 		}

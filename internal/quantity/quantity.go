@@ -4,28 +4,28 @@ package quantity
 
 import (
 	"math/big"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/lazyregexp"
 )
 
 // numberSyntax is a decimal number without a sign, an exponent or group separators.
 const numberSyntax = `\d+\.?\d*|\.\d+`
 
 var (
-	numberPattern = regexp.MustCompile(`^(?:` + numberSyntax + `)(?:[eE][+-]?\d+)?$`)
-	sizePattern   = regexp.MustCompile(`^(` + numberSyntax + `)\s*(?i:(?:([kmgtpe])(i?))?(b?))$`)
+	numberPattern = lazyregexp.New(`^(?:` + numberSyntax + `)(?:[eE][+-]?\d+)?$`)
+	sizePattern   = lazyregexp.New(`^(` + numberSyntax + `)\s*(?i:(?:([kmgtpe])(i?))?(b?))$`)
 
-	commaPattern   = regexp.MustCompile(`\d,\d`)
-	bitUnitPattern = regexp.MustCompile(`(?:[KMGTPE]i?b|(?i:bits?|bps))$`)
+	commaPattern   = lazyregexp.New(`\d,\d`)
+	bitUnitPattern = lazyregexp.New(`(?:[KMGTPE]i?b|(?i:bits?|bps))$`)
 )
 
 // newSyntaxError names the likely cause of a text that is not the expected quantity.
 func newSyntaxError(text, expected string) error {
 	switch {
-	case commaPattern.MatchString(text):
+	case commaPattern().MatchString(text):
 		return errkind.Invalid.Errorf("%q has a comma, which may separate decimals or thousands; write 1.5 or 1500", text)
 	case strings.HasPrefix(strings.TrimSpace(text), "-"):
 		return errkind.Invalid.Errorf("%q is negative, expected %s", text, expected)
@@ -41,14 +41,14 @@ func ParseSize(text string) (int64, error) {
 // ParseRate returns the bytes per second of a size, which "/s" may follow.
 func ParseRate(text string) (int64, error) {
 	size := strings.TrimSuffix(strings.TrimSpace(text), "/s")
-	if bitUnitPattern.MatchString(size) {
+	if bitUnitPattern().MatchString(size) {
 		return 0, errkind.Invalid.Errorf(`%q has a unit that may mean bits, expected bytes per second such as "50MB/s"`, text)
 	}
 	return parseBytes(text, size, `a rate such as "50MiB/s"`)
 }
 
 func parseBytes(text, size, expected string) (int64, error) {
-	match := sizePattern.FindStringSubmatch(size)
+	match := sizePattern().FindStringSubmatch(size)
 	if match == nil {
 		return 0, newSyntaxError(text, expected)
 	}
@@ -87,7 +87,7 @@ func ParseCount(text string) (uint64, error) {
 // ParseNumber parses a finite decimal number.
 func ParseNumber(text string) (float64, error) {
 	number, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
-	if err != nil || !numberPattern.MatchString(strings.TrimSpace(text)) {
+	if err != nil || !numberPattern().MatchString(strings.TrimSpace(text)) {
 		return 0, newSyntaxError(text, "a number such as 20 or 0.5")
 	}
 	return number, nil
