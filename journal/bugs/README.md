@@ -26,7 +26,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [`rsync` over a colleague's scene file is not listed](rsync-over-a-scene-is-unlisted.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
-| 2 | [`diff -r` can find no difference between the trees of two tasks of one user, which it reaches through `/proc/PID/root`](two-versions-in-tasks-have-one-inode-number.md) |
 | 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
 | 2 | [An unlock does not save a file that a worker thread or a goroutine wrote, so the next holder's `open` fails until it is closed or synced](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A member with a restore that was never used replaces the working ring, if it starts while no member of that ring answers](unused-restore-that-starts-first-replaces-the-ring.md) |
@@ -299,6 +298,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`warm` could put purged blocks on a disk that had been swept](warm-keeps-purged-blocks.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
 | 2 | [A size of 0 selected the default, and `~` in a path made a directory of that name](zero-size-selects-the-default.md) |
+| 2 | [`diff -r` found no difference between the trees of two tasks of one user, which it reached through `/proc/PID/root`](two-versions-in-tasks-have-one-inode-number.md) |
 | 3 | [`bench ring` did not finish its restart and catch-up phases beside a slow member](ring-benchmark-waits-for-a-slow-member.md) |
 | 3 | [With a member down, the last running follower could leave the in-sync set as slow](last-follower-leaves-the-in-sync-set.md) |
 | 3 | [After a ring restore, a revoked peer without storage was listed as enrolled](restore-enrolls-a-revoked-peer-without-storage.md) |

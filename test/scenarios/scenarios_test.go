@@ -131,7 +131,7 @@ func checkScenario(t *testing.T, s scenario, costs *costTable) {
 }
 
 func TestKnownIssuesNameScenariosAndAreListed(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	knownIssuesPage, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
 	var names []string
 	for _, s := range listScenarios(t) {
@@ -140,6 +140,6 @@ func TestKnownIssuesNameScenariosAndAreListed(t *testing.T) {
 	for name, knownIssue := range knownIssues {
 		require.Contains(t, names, name)
 		require.FileExists(t, "../../journal/bugs/"+knownIssue+".md")
-		require.True(t, strings.Contains(string(readme), "journal/bugs/"+knownIssue+".md"), "README.md does not list %s", knownIssue)
+		require.True(t, strings.Contains(string(knownIssuesPage), "journal/bugs/"+knownIssue+".md"), "docs/known-issues.md does not list %s", knownIssue)
 	}
 }
