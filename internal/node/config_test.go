@@ -125,3 +125,9 @@ func FuzzDecodeConfig(f *testing.F) {
 		require.NoError(t, decoded.Validate())
 	})
 }
+
+func TestSmallDiskCacheDoesNotBoundTheReadAheadBelowTheMemoryCache(t *testing.T) {
+	require.EqualValues(t, DefaultMemoryCache, (&PeerConfig{DiskCache: 16 << 20}).getLargerCacheBytes())
+	require.EqualValues(t, 64<<20, (&PeerConfig{DiskCache: 64 << 20, MemoryCache: 24 << 20}).getLargerCacheBytes())
+	require.Zero(t, (&PeerConfig{MemoryCache: 24 << 20}).getLargerCacheBytes())
+}

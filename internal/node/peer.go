@@ -50,6 +50,14 @@ import (
 // DefaultMemoryCache is the default of PeerConfig.MemoryCache. Blocks get two thirds of it, decoded versions the rest.
 const DefaultMemoryCache ByteSize = 768 << 20
 
+// getLargerCacheBytes returns the greater of DiskCache and MemoryCache, or zero if DiskCache has its large default.
+func (c *PeerConfig) getLargerCacheBytes() int64 {
+	if c.DiskCache == 0 {
+		return 0
+	}
+	return int64(max(c.DiskCache, cmp.Or(c.MemoryCache, DefaultMemoryCache)))
+}
+
 // peer is the process on a workstation.
 type peer struct {
 	*process
@@ -218,7 +226,7 @@ func (p *peer) readRootVersion(ctx context.Context) (id.Version, error) {
 func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
-	mountConfig := treefs.Config{Namespace: p.namespace, Profiles: p.profiles, CacheBytes: int64(settings.DiskCache), SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
+	mountConfig := treefs.Config{Namespace: p.namespace, Profiles: p.profiles, CacheBytes: settings.getLargerCacheBytes(), SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
 		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, TaskStatistics: &p.taskStatistics, Logger: p.logger}
 	liveConfig := mount.LiveConfig{
 		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), IsRelativeTime: history.IsRelativeTime,

@@ -39,7 +39,7 @@ type Config struct {
 	Directory string
 	Namespace *namespace.Namespace
 	Profiles  *profile.Service
-	// CacheBytes is the size of the disk cache, which bounds readahead, or zero for the default.
+	// CacheBytes is the size of the larger cache, which bounds readahead. Zero stands for a large one.
 	CacheBytes int64
 	// SocketPath is shown as the mount's source, which is how commands find the peer of a path. A pinned
 	// mount appends @ and its index.
