@@ -52,7 +52,7 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 
 func startSwarmDriver(client *Client) *swarmDriver {
 	d := &swarmDriver{
-		client: client, scheduler: swarm.NewScheduler[*load](newRandom()), predictionTime: -batchInterval,
+		client: client, scheduler: swarm.NewScheduler[*load](client.Peers.Self, newRandom()), predictionTime: -batchInterval,
 		timer: time.NewTimer(swarm.Never), wakeTime: swarm.Never,
 	}
 	rpc.Handle(client.Transport, replicationpb.SwarmMethod, d.handleMessage)

@@ -68,7 +68,7 @@ type driver struct {
 
 func newDriver(t *testing.T, seed uint64) *driver {
 	random := rand.New(rand.NewPCG(seed, 0))
-	d := &driver{t: t, scheduler: swarm.NewScheduler[*testWant](rand.New(rand.NewPCG(seed, 1))),
+	d := &driver{t: t, scheduler: swarm.NewScheduler[*testWant](&peers.Peer{}, rand.New(rand.NewPCG(seed, 1))),
 		random: random, lossProbability: float64(random.IntN(5)) / 4, declineProbability: 0.9 * random.Float64()}
 	commonBehavior, commonShare := behavior(random.IntN(int(behaviorCount))), float64(random.IntN(3))/2
 	for range random.IntN(30) {

@@ -20,7 +20,7 @@ type guessCounts struct {
 // fetchRoots wants 1,000 roots from sourceCount named sources, of which the last completeCount have all, and the others none.
 func fetchRoots(sourceCount, completeCount int) (counts guessCounts) {
 	random := rand.New(rand.NewPCG(1, 0))
-	scheduler, isComplete := swarm.NewScheduler[blockslice.Request](random), map[*peers.Peer]bool{nil: true}
+	scheduler, isComplete := swarm.NewScheduler[blockslice.Request](&peers.Peer{}, random), map[*peers.Peer]bool{nil: true}
 	for index := range sourceCount {
 		source := &peers.Peer{}
 		isComplete[source] = index >= sourceCount-completeCount

@@ -129,7 +129,7 @@ func (k *task) getRoom(eighths int) int {
 	if !k.isSparse && k.endTimes[texturePhase] > 0 {
 		startLimit = 80 << 20
 	}
-	return min(max(k.readBytes/3, min(4<<20+3*k.hitBytes, startLimit)), *windowMiB<<20)/8*eighths - k.aheadBytes
+	return min(max(k.readBytes/3, min(4<<20+3*k.hitBytes, startLimit)), k.peer.model.windowMiB<<20)/8*eighths - k.aheadBytes
 }
 
 // predict proposes roots in batches, and the data of the files whose roots have arrived.

@@ -2,6 +2,7 @@ package swarm_test
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math"
@@ -24,6 +25,7 @@ import (
 
 const (
 	farmShotCount     = 8
+	defaultWindowMiB  = 64
 	farmInterval      = 15 * time.Second
 	meanPauseDuration = 15 * time.Millisecond
 )
@@ -36,14 +38,13 @@ var (
 	gibibyteCost   = flag.Duration("gibibyte-cost", 9*time.Second, "processor time of a GiB, at each end")
 	readCost       = flag.Duration("read-cost", 7*time.Second, "processor time in which a task reads a GiB through the mount")
 	fileCost       = flag.Duration("file-cost", time.Millisecond, "processor time in which a task opens a file")
-	windowMiB      = flag.Int("window-mib", 64, "the most that a task predicts")
 	predictsCaches = flag.Bool("predict-caches", false, "a task of the farm prefetches its caches while it reads tiles")
 )
 
 type modelSettings struct {
 	seed                                                        uint64
 	peerCount, readerCount, zoneCount, shotMiB                  int
-	farmRoundCount, storagelessCount                            int
+	farmRoundCount, storagelessCount, windowMiB                 int
 	hasStoragelessZone                                          bool
 	stolenShare, stolenSigma, slowProcessorShare, slowLinkShare float64
 }
@@ -57,6 +58,7 @@ func init() {
 	flag.BoolVar(&s.hasStoragelessZone, "no-storage-zone", false, "the peers that hold no blocks have a zone of their own")
 	flag.IntVar(&s.zoneCount, "zones", 1, "number of zones, each of which sends the others at most 2 Gbit/s")
 	flag.IntVar(&s.shotMiB, "shot-mib", 1024, "size of a shot's textures and caches")
+	flag.IntVar(&s.windowMiB, "window-mib", defaultWindowMiB, "the most that a task predicts")
 	flag.IntVar(&s.farmRoundCount, "farm-rounds", 0, "sparse tasks that each reader starts, 15 s apart; 0 runs a crowd")
 	flag.Float64Var(&s.stolenShare, "stolen", 0.1, "share of the processor time that the hosts steal")
 	flag.Float64Var(&s.stolenSigma, "stolen-sigma", 0, "sigma of a log-normal factor of each peer's stolen share, which stays below 60%")
@@ -78,6 +80,7 @@ type model struct {
 }
 
 func runModel(t *testing.T, s modelSettings) *model {
+	s.windowMiB = cmp.Or(s.windowMiB, defaultWindowMiB)
 	m := &model{modelSettings: s, random: rand.New(rand.NewPCG(s.seed, 0)), byPeer: map[*peers.Peer]*modelPeer{}, byKey: map[swarm.Key]*block{}}
 	zoneUplinks := make([]resource, s.zoneCount+1)
 	for index := range s.peerCount {
@@ -139,7 +142,7 @@ func (m *model) sampleQueues() {
 func (m *model) addPeer(zone int, zoneUplink *resource) {
 	p := &modelPeer{
 		machine: machine{clock: &m.eventQueue, stolenShare: m.stolenShare, linkSpeed: 1, zone: zone, zoneUplink: zoneUplink, connectTimes: map[*machine]time.Duration{}},
-		model:   m, peer: &peers.Peer{}, scheduler: swarm.NewScheduler[*modelLoad](m.random), popularity: swarm.NewPopularity(fmt.Sprint(zone), m.random), wakeTime: swarm.Never,
+		model:   m, peer: &peers.Peer{}, popularity: swarm.NewPopularity(fmt.Sprint(zone), m.random), wakeTime: swarm.Never,
 		isCached: map[swarm.Key]bool{}, loads: map[swarm.Key]*modelLoad{}, pendingCounts: map[*modelPeer]int{}, latencies: map[*modelPeer]time.Duration{},
 	}
 	if m.stolenSigma > 0 {
@@ -150,7 +153,9 @@ func (m *model) addPeer(zone int, zoneUplink *resource) {
 	} else if draw < m.slowProcessorShare+m.slowLinkShare {
 		p.linkSpeed = 0.1
 	}
-	p.peer.Zone = fmt.Sprint(zone)
+	nodeID := sha256.Sum256(fmt.Append(nil, len(m.peers)))
+	copy(p.peer.ID[:], nodeID[:])
+	p.peer.Zone, p.scheduler = fmt.Sprint(zone), swarm.NewScheduler[*modelLoad](p.peer, m.random)
 	m.peers, m.byPeer[p.peer] = append(m.peers, p), p
 }
 
@@ -223,4 +228,12 @@ func TestCrowdInAZoneWithoutHoldersKeepsItsReadAhead(t *testing.T) {
 	t.Log(m)
 	require.Less(t, m.getPercentile(100, getLoadSeconds), 2*secondsWithoutZone, "simulated seconds")
 	require.Less(t, m.getCrossingShare(), 1.5)
+}
+
+func TestCrowdInAZoneWithoutHoldersFillsItsLinksWithAShortReadAhead(t *testing.T) {
+	m := runModel(t, modelSettings{seed: 1, peerCount: 22, readerCount: 10, storagelessCount: 10, hasStoragelessZone: true, zoneCount: 1, shotMiB: 384, windowMiB: 24})
+	t.Log(m)
+	linkSeconds := float64(m.shotMiB<<20) / linkBytesPerSecond
+	require.Less(t, m.getPercentile(100, func(k *task) float64 { return slices.Max(k.endTimes[:]).Seconds() }), 1.4*linkSeconds, "simulated seconds")
+	require.Less(t, m.getCrossingShare(), 1.25)
 }

@@ -44,6 +44,9 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 		}
 	case hasBudget && guessCandidates != 0:
 		p.planGuess(w, guessCandidates)
+	case p.isElectedToSeed(w):
+		p.seedRoom--
+		p.addToTransfer(w, nil, false)
 	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0 && (p.crowd.isLarge || w.size >= maxTransferBytes):
 	case w.urgency == Later && w.size < maxTransferBytes && spread == 0 && p.awaitsBatchRoom:
 	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.

@@ -143,6 +143,7 @@ type Plan[Item any] struct {
 
 // Scheduler is one peer's queue of wants, each of which has an Item of the caller.
 type Scheduler[Item any] struct {
+	self   *peers.Peer
 	random *rand.Rand
 	// laterWants and urgentWants may still have wants that have been removed or promoted.
 	laterWants, urgentWants wantList[Item]
@@ -158,9 +159,9 @@ type Scheduler[Item any] struct {
 	crowd     crowd
 }
 
-// NewScheduler returns an empty Scheduler, which becomes the only user of random.
-func NewScheduler[Item any](random *rand.Rand) *Scheduler[Item] {
-	return &Scheduler[Item]{random: random, byRequest: map[blockslice.Request]*want[Item]{}, byKey: map[Key]*want[Item]{}}
+// NewScheduler returns the empty Scheduler of self, which becomes the only user of random.
+func NewScheduler[Item any](self *peers.Peer, random *rand.Rand) *Scheduler[Item] {
+	return &Scheduler[Item]{self: self, random: random, byRequest: map[blockslice.Request]*want[Item]{}, byKey: map[Key]*want[Item]{}}
 }
 
 // GetCrowdEndTime returns the time from which the caller should fetch awaited blocks from their holders, without a want.

@@ -161,7 +161,7 @@ func TestMemoryIsBoundedWhateverNeighborsSend(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scheduler := swarm.NewScheduler[int](rand.New(rand.NewPCG(1, 1)))
+			scheduler := swarm.NewScheduler[int](&peers.Peer{}, rand.New(rand.NewPCG(1, 1)))
 			initialBytes, warmBytes := getLiveHeapBytes(), 0
 			for messageIndex := range messageCount {
 				message := swarm.Message{Peer: sender, UrgentCount: random.IntN(2 * messageSize)}

@@ -26,6 +26,9 @@ const (
 	// A large crowd keeps minSpread until maxQuietAnswerCount answers in a row have shown no demand. The first readers of each
 	// block get such answers too, and without a spread they would ask the holders for their whole window.
 	maxQuietAnswerCount = 16
+	// A zone counts as having no holders after minRemoteAnswerCount consecutive answers from other zones. Its readers keep
+	// their spread for maxRemoteQuietAnswerCount answers without demand. One that lost it would be the first for every block.
+	minRemoteAnswerCount, maxRemoteQuietAnswerCount = 8, 64
 	// crowdLifetime is how long the spread outlasts the last sign of a crowd.
 	crowdLifetime = 2 * time.Second
 
@@ -49,6 +52,8 @@ type crowd struct {
 	isLarge          bool
 	quietAnswerCount int
 	peakRequestCount int // the highest Demand.RequestCount since the spread was zero
+	// remoteAnswerCount counts the answers of holders since the last from this peer's zone.
+	remoteAnswerCount int
 	// seedLimit bounds the blocks at holders for which no program waits. Each costs a connection, and few are needed.
 	seedLimit int
 }
@@ -59,6 +64,8 @@ func (c *crowd) getSpread(now time.Duration) time.Duration {
 	}
 	return c.spread
 }
+
+func (c *crowd) hasOnlyRemoteHolders() bool { return c.remoteAnswerCount >= minRemoteAnswerCount }
 
 func (c *crowd) getSeedLimit(now time.Duration) int {
 	if now >= c.endTime || c.seedLimit == 0 {
@@ -71,6 +78,9 @@ func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, demand Demand)
 	requestCount := demand.RequestCount
 	if c.getSpread(now) == 0 || requestCount > c.peakRequestCount {
 		c.peakRequestCount = requestCount
+	}
+	if c.remoteAnswerCount++; !demand.IsRemote {
+		c.remoteAnswerCount = 0
 	}
 	isHot := hasDeclined || requestCount >= minCrowdRequestCount
 	c.isLarge = c.isLarge && c.getSpread(now) > 0 || requestCount >= largeCrowdRequestCount
@@ -91,6 +101,7 @@ func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, demand Demand)
 		}
 		c.spread, c.endTime = min(max(2*c.spread, minSpread, time.Duration(requestCount)*spreadPerRequest), limit), now+crowdLifetime
 		c.quietAnswerCount = 0
+	case c.hasOnlyRemoteHolders() && c.quietAnswerCount < maxRemoteQuietAnswerCount:
 	case c.spread/2 >= minSpread:
 		c.spread /= 2
 	case c.isLarge && c.quietAnswerCount < maxQuietAnswerCount:
