@@ -22,6 +22,8 @@ type settings struct {
 	peerCount, readerCount, zoneCount, bucketBits int
 	shotMiB, memoryCacheMiB, diskCacheMiB         int64
 	blockWeight, threadCount, farmTaskCount       int
+	storagelessCount, tileCount                   int
+	faultTime                                     time.Duration
 	initialWindowMiB, maxWindowMiB                int64
 	windowGrowth                                  float64
 	hasProfile                                    bool
@@ -38,6 +40,9 @@ func init() {
 	s := &flagSettings
 	flag.IntVar(&s.peerCount, "peers", 0, "number of peers in TestModel, one of which only uploads; 0 skips that test")
 	flag.IntVar(&s.readerCount, "readers", 0, "number of peers that read; 0 is all but the uploader")
+	flag.IntVar(&s.storagelessCount, "no-storage", 0, "number of the last peers that hold no blocks")
+	flag.IntVar(&s.tileCount, "tiles", 0, "unpredictable slices of 8-32 KiB that each task reads before its files")
+	flag.DurationVar(&s.faultTime, "fault-time", 0, "time of the fault after the start of the loads; may be negative, and 0 is a third of the link's time")
 	flag.StringVar(&s.scenario, "scenario", "crowd", "comma-separated list of crowd, farm, halves, random, killed, paused and slowed")
 	flag.StringVar(&s.readerName, "reader", "subtree", "comma-separated list of file (readahead within a file) and subtree (also the following files)")
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the shots, the tasks and the links")

@@ -42,7 +42,8 @@ type model struct {
 	// isFault and isSlow are by peer index. The report omits these peers.
 	isFault, isSlow []bool
 
-	locations locationCache
+	locations     locationCache
+	textureBlocks []textureBlock
 }
 
 func newModel(s settings) *model {
@@ -67,6 +68,7 @@ func runModel(t *testing.T, s settings) (result report) {
 		for s.scenario == "farm" && len(shots) < farmShotCount {
 			shots = append(shots, m.uploadShot(t, m.cluster.Peers[0].Service))
 		}
+		m.uploadTextureBlocks(t)
 		result = m.measureLoads(t, shots)
 	})
 	return result
@@ -80,6 +82,7 @@ func (m *model) configurePeer(index int, config *replicationtest.PeerConfig) {
 	}
 	config.Replication.BucketBits = cmp.Or(m.bucketBits, min(max(bits.Len(uint(m.peerCount)), 8), replication.DefaultBucketBits))
 	config.Overlay.Transport = &cachingTransport{config.Overlay.Transport, &m.locations, m.roundTrip}
+	config.Overlay.IsLeaf = index >= m.peerCount-m.storagelessCount
 	config.Store.Capacity = 1 << 40
 	// The memory tier charges an entry 256 bytes more than its data, and at least 2 KiB.
 	config.Cache.MemoryBytes = m.memoryCacheMiB << 20 / blockSize * int64(max(blockSize/m.blockWeight+256, 2<<10))
@@ -137,6 +140,7 @@ type plannedTask struct {
 func (m *model) planTasks(peerIndex int, shots [][]*file) (tasks []plannedTask) {
 	addTask := func(files, predictedFiles []*file, startOffset time.Duration) {
 		k := &task{settings: m.settings, service: m.cluster.Peers[peerIndex].Service, files: files, predictedFiles: predictedFiles}
+		k.tiles = m.drawTiles()
 		if m.hasProfile {
 			k.predictedFiles = files
 		}
@@ -173,16 +177,20 @@ func (m *model) planTasks(peerIndex int, shots [][]*file) (tasks []plannedTask) 
 
 func (m *model) measureLoads(t *testing.T, shots [][]*file) report {
 	if slices.Contains([]string{"killed", "paused", "slowed"}, m.scenario) {
-		for _, index := range m.random.Perm(m.readerCount)[:max(1, int(faultShare*float64(m.readerCount)+0.5))] {
+		for _, index := range m.random.Perm(m.peerCount - 1)[:max(1, int(faultShare*float64(m.peerCount-1)+0.5))] {
 			m.isFault[index+1] = true
 		}
 	}
 	m.cluster.Network.SetSizeHook(getNominalSize)
+	if m.faultTime < 0 {
+		m.injectFaults(func() {})
+		time.Sleep(-m.faultTime)
+	}
 	stopProbes := m.startProbes(t)
 	time.Sleep(10 * probeInterval)
 	result := report{settings: m.settings, idleProbes: stopProbes()}
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute+200*m.getLinkDuration(m.shotMiB<<20))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute+m.startSpread+200*m.getLinkDuration(m.shotMiB<<20))
 	defer cancel()
 	faultCtx, cancelFaultLoads := context.WithCancel(ctx)
 	defer cancelFaultLoads()
@@ -196,7 +204,9 @@ func (m *model) measureLoads(t *testing.T, shots [][]*file) report {
 	}
 	for index := 1; index <= m.readerCount; index++ {
 		tasks := m.planTasks(index, shots)
-		if !m.isReported(index) {
+		if m.isFault[index] && m.faultTime < 0 {
+			continue
+		} else if !m.isReported(index) {
 			faultLoads.Go(func() {
 				if err := tasks[0].readFiles(faultCtx); faultCtx.Err() == nil {
 					assert.NoError(t, err, "peer %d", index)
@@ -212,13 +222,13 @@ func (m *model) measureLoads(t *testing.T, shots [][]*file) report {
 				mu.Lock()
 				result.loads = append(result.loads, time.Since(taskStartTime))
 				result.queuedLoads = append(result.queuedLoads, time.Since(startTime)-k.startOffset)
-				result.readBytes += sumFileSizes(k.files)
+				result.readBytes += sumFileSizes(k.files) + sumTileSizes(k.tiles)
 				mu.Unlock()
 			}
 		})
 	}
-	if slices.Contains(m.isFault, true) {
-		time.Sleep((m.getLinkDuration(m.shotMiB<<20) / 3).Truncate(blockReadDuration))
+	if slices.Contains(m.isFault, true) && m.faultTime >= 0 {
+		time.Sleep(cmp.Or(m.faultTime, m.getLinkDuration(m.shotMiB<<20)/3).Truncate(blockReadDuration))
 		m.injectFaults(cancelFaultLoads)
 	}
 	loads.Wait()

@@ -28,6 +28,7 @@ const (
 type task struct {
 	*settings
 	service        *replication.Service
+	tiles          []tile  // read before the files
 	files          []*file // in the order of the reads
 	predictedFiles []*file // in the order of the subtree's prefetches
 
@@ -47,6 +48,9 @@ func (k *task) prefetchBlocks(f *file, start, end int, bytesAhead int64) {
 
 // readFiles reads and checks every block.
 func (k *task) readFiles(ctx context.Context) error {
+	if err := k.readTiles(ctx); err != nil {
+		return err
+	}
 	k.isOpened, k.prefetchedCounts = map[*file]bool{}, map[*file]int{}
 	var threads errgroup.Group
 	for range k.threadCount {

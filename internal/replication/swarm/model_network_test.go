@@ -106,7 +106,7 @@ func (m *machine) sendMessage(target *machine, size int, receive func()) {
 	}
 	m.clock.runAt(endTime-m.getLinkDuration(size), func() {
 		if m.zone != target.zone {
-			endTime = max(endTime, m.zoneUplink.reserve(m.clock.now, time.Duration(float64(size)/(4*linkBytesPerSecond)*float64(time.Second))))
+			endTime = max(endTime, m.zoneUplink.reserve(m.clock.now, time.Duration(float64(size) / *zoneRate * float64(time.Second))))
 		}
 		if *limitsDownlink {
 			endTime = max(endTime, target.downlink.reserve(m.clock.now, target.getLinkDuration(size)))

@@ -34,6 +34,7 @@ var (
 	flagSettings   modelSettings
 	limitsDownlink = flag.Bool("limit-downlink", false, "limit what a peer receives, and not only what it sends")
 	linkRate       = flag.Float64("link-rate", linkBytesPerSecond, "bytes that a peer sends in a second")
+	zoneRate       = flag.Float64("zone-rate", 4*linkBytesPerSecond, "bytes that a zone sends to the others in a second")
 	messageCost    = flag.Duration("message-cost", 200*time.Microsecond, "processor time of a message, at each end")
 	gibibyteCost   = flag.Duration("gibibyte-cost", 9*time.Second, "processor time of a GiB, at each end")
 	readCost       = flag.Duration("read-cost", 7*time.Second, "processor time in which a task reads a GiB through the mount")
@@ -56,7 +57,7 @@ func init() {
 	flag.IntVar(&s.readerCount, "readers", 0, "number of peers that read; 0 is all")
 	flag.IntVar(&s.storagelessCount, "no-storage", 0, "number of the first peers that hold no blocks")
 	flag.BoolVar(&s.hasStoragelessZone, "no-storage-zone", false, "the peers that hold no blocks have a zone of their own")
-	flag.IntVar(&s.zoneCount, "zones", 1, "number of zones, each of which sends the others at most 2 Gbit/s")
+	flag.IntVar(&s.zoneCount, "zones", 1, "number of zones")
 	flag.IntVar(&s.shotMiB, "shot-mib", 1024, "size of a shot's textures and caches")
 	flag.IntVar(&s.windowMiB, "window-mib", defaultWindowMiB, "the most that a task predicts")
 	flag.IntVar(&s.farmRoundCount, "farm-rounds", 0, "sparse tasks that each reader starts, 15 s apart; 0 runs a crowd")
