@@ -91,4 +91,33 @@ The cost is up to 0.65 more shots on the link between the zones, and in the last
 
 Real processes gain much less. Ten peers with `serve_rate = "60MB/s"` loaded 512 MiB from twelve, on one machine at a load average of 140 to 230. In alternation, the median load took
 31.2, 32.2, 30.3 s before, and 24.6, 27.3, 24.4 s after. Without a zone it took 9.7 s. The holders sent 1.9 to 2.6 shots in both versions, and 7.6 without a zone.
-[The remainder](bugs/zone-without-holders-loads-slowly.md) is open. Two guesses at it were wrong: departed readers that the holders still name, and a small memory cache.
+Two guesses at the remainder were wrong: departed readers that the holders still name, and a small memory cache.
+
+### The read-ahead had no room
+
+A trace of one reader's scheduler showed only 4 to 9 MiB of wants, of which a program waited for half. The read-ahead was bounded by an eighth of `disk_cache`, and that cluster had 16 MiB to save disk space.
+Holders in the same zone answer at once, which hid that. A block from a neighbor takes 0.2 to 0.5 s. The bound is now an eighth of the larger cache.
+
+The table above says 10 to 13 s, so the guess was the seeding. [The election below](#an-elected-first-reader) was built first, and with the old bound it changed nothing: 23.5 and 24.5 s, against 25.1.
+
+### An elected first reader
+
+With a short read-ahead the model still had two faults. The first request for a block came after the least of all readers' random delays, which for the worst block of a window is 0.3 s.
+And a reader that got ahead lost its spread, became the first for every block, and sent the shot twice. Now the reader with the lowest hash of its ID and the block, among its sources, asks at once.
+
+Each cell has the load's p99 for three seeds, and the most shots that entered the zone. The shot has 384 MiB, which takes 6.4 s of a link, and there are 12 holders. The columns are readers and `-window-mib`.
+The first two have a third of the default processor costs, the first three no stolen time, and the fifth `-limit-downlink`.
+
+| | 4, 48 | 10, 24 | 10, 24 | 10, 64 | 10, 24 | 30, 64 |
+|---|---|---|---|---|---|---|
+| Before | 8.5, 8.2, 8.7; 1.7 | 12.5, 11.9, 13.5; 1.8 | 14.2, 8.1, 14.9; 1.9 | 8.4, 8.6, 8.2; 1.1 | 10.1, 10.2, 10.8; 1.2 | 10.0, 9.9, 9.0; 1.9 |
+| A: election for blocks without an offer (a) | 7.9, 9.2, 8.1; 1.7 | 6.8, 7.7, 6.7; 1.1 | 15.8, 8.0, 17.7; 2.0 | 8.1, 8.0, 8.1; 1.1 | 10.0, 9.7, 9.1; 1.1 | 9.6, 9.6, 9.4; 1.8 |
+| B: also for those that one busy source offers | 7.2, 6.1, 7.0; 1.8 | 7.5, 6.8, 7.2; 1.2 | 9.1, 8.4, 8.0; 1.2 | 8.2, 8.0, 8.9; 1.1 | 9.6, 9.6, 9.1; 1.1 | 9.6, 9.6, 9.0; 1.9 |
+| C: the spread outlasts 64 quiet answers | 7.3, 9.5, 6.4; 1.6 | 7.1, 7.0, 7.0; 1.1 | 7.8, 8.0, 7.8; 1.1 | 8.3, 8.4, 8.3; 1.1 | 9.4, 9.2, 9.2; 1.1 | 9.6, 9.6, 9.0; 1.7 |
+| **B and C** | 6.4, 6.3, 6.5; 1.8 | 6.7, 6.7, 6.8; 1.1 | 7.6, 7.7, 7.3; 1.1 | 8.4, 8.1, 8.1; 1.1 | 9.4, 9.5, 9.2; 1.1 | 9.0, 9.2, 8.9; 1.3 |
+| Holders serve another zone as their own | 5.2, 5.3, 5.3; 2.4 | 6.3, 6.3, 6.2; 2.7 | 7.8, 6.9, 7.8; 3.7 | 7.7, 7.7, 7.4; 2.2 | 8.9, 8.9, 9.1; 2.4 | 8.7, 8.6, 8.8; 2.8 |
+
+(a) With a declined block waiting 1 s for a busy source, which B made useless.
+
+The last row is as fast, and sends two to three times the bytes between the zones. Also rejected, on one seed each: urgent wants while the budget is half unused (12.4 s in the second column, and three times the messages),
+holders that never relieve a busy source (19.7 s in the first), and the election in zones that have holders (12.7 against 12.8 s on 200 peers, with 137 declines instead of 49).

@@ -32,7 +32,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
-| 3 | [A crowd in a zone without holders loads several times slower than without zones](zone-without-holders-loads-slowly.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
 | 3 | [A read of history can fail with an internal error when a ring member's disk is corrupted while it runs](damaged-member-fails-a-read.md) |
@@ -388,6 +387,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [`init --backup` accepted the name of a lost member, whose key then could not be revoked](restore-reuses-a-lost-members-name.md) |
 | 3 | [`ring restore`, `ring recover` and `init` spun on a full disk](restore-spins-on-full-disk.md) |
 | 3 | [A peer whose link was saturated recruited new holders](saturated-link-starts-repair.md) |
+| 3 | [A crowd in a zone without holders loaded several times slower than without zones](zone-without-holders-loads-slowly.md) |
 | 3 | [A save was acknowledged without its always-on copies](save-lacks-always-on-copies.md) |
 | 3 | [The model test of saves excused known bugs, and no test had a rename race with a refused `close`](save-model-excused-bugs.md) |
 | 3 | [After a second restore of one backup, a purge left the file's lost versions on the disks](second-restore-lowers-the-epoch.md) |
