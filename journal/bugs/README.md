@@ -23,6 +23,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A purged small file can return to three disks, if an absent workstation was renaming it](refused-rename-stores-purged-content.md) |
 | 2 | [A stale save through `/dev/fd` succeeds if the same thread has just looked up another hard link of the file](reopen-takes-the-name-of-its-threads-lookup.md) |
 | 2 | [A repeated `publish` adds files to a directory that its source has closed since, and leaves it open](repeated-publish-leaves-a-directory-open.md) |
+| 2 | [An SMB client that reconnects before smbd has noticed the drop publishes the part of a file that it had written](replaced-smb-session-publishes-a-partial-file.md) |
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [`rsync` over a colleague's scene file is not listed](rsync-over-a-scene-is-unlisted.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |

@@ -34,13 +34,16 @@ vendor:x:61003:61003::/:/bin/false
 `
 	groupFile = "root:x:0:\nnogroup:x:65534:\nana:x:61001:\nben:x:61002:\nvendor:x:61003:\nanim:x:62001:ana,ben\n"
 
-	// configTemplate changes only paths and addresses. The share "local" is on the local disk, for comparison.
+	// configTemplate changes only paths and addresses, and adds two shares. The share "local" is on the local disk, for comparison, and "hook" makes smbd fork.
 	configTemplate = `include = $SHIPPED_CONFIG
 [studio]
 path = $MOUNT
 [local]
 path = $DIRECTORY/local
 read only = no
+[hook]
+path = $DIRECTORY
+preexec = /bin/true
 [global]
 interfaces = $HOST/8
 bind interfaces only = yes

@@ -1,7 +1,9 @@
 package samba
 
 import (
+	"context"
 	"flag"
+	"fmt"
 	"os"
 	"regexp"
 	"strconv"
@@ -27,6 +29,15 @@ func TestGateway(t *testing.T) {
 			runCase(shell.WithTest(t).WithVariable("CASE_INDEX", strconv.Itoa(index)), "cases", match[1])
 		})
 	}
+	subtests.Run("replaced_session", func(t *testing.T) {
+		content := runCase(shell.WithTest(t), "cases", "replace_session_within_a_save")
+		testenv.ExpectFailure(t, "replaced-smb-session-publishes-a-partial-file", time.Minute, func(context.Context) error {
+			if content != "first" {
+				return fmt.Errorf("the file has the content %q", content)
+			}
+			return nil
+		})
+	})
 }
 
 func TestReloadOfTheGatewayPeer(t *testing.T) {

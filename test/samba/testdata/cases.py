@@ -212,6 +212,27 @@ def check_dropped_connection():
         assert_equal(read_on_linux(name), "whole")
 
 
+def check_two_users_on_one_connection():
+    ana = Client("ana")
+    ben = ana.add_user("ben")
+    for method, name in create_files():
+        ana.read_file(name)
+        ben.read_file(name)
+        getattr(ben, method)(name, "second")
+        assert_equal(list_versions(name)[0]["author"], str(USER_IDS["ben"]))
+        assert_refused(ana, method, name)
+
+
+def check_fork_of_smbd():
+    ana = Client("ana")
+    save_on_linux("a.txt", "first")
+    with ana.open("a.txt", READ | WRITE, smb.FILE_OVERWRITE) as file:
+        file.write("whole")
+        ana.session.connectTree("hook")
+        assert_equal(read_on_linux("a.txt"), "first")
+    assert_equal(read_on_linux("a.txt"), "whole")
+
+
 def check_author():
     ana = Client("ana")
     for method, name in create_files():
@@ -286,6 +307,8 @@ def check_byte_range_locks():
     ana.lock(0, 4)
     with expect_status("LOCK_NOT_GRANTED", "FILE_LOCK_CONFLICT"):
         ben.lock(3, 1)
+    with expect_status("FILE_LOCK_CONFLICT"):
+        ben.write("x")
     assert is_locked_on_linux("table", 3) and not is_locked_on_linux("table", 4)
     ana.write("abcd")
     ana.unlock(0, 4)
@@ -294,6 +317,8 @@ def check_byte_range_locks():
         assert_equal(file.read(), b"abcd456789")
         with expect_status("LOCK_NOT_GRANTED", "FILE_LOCK_CONFLICT"):
             ben.lock(0, 1)
+        with expect_status("FILE_LOCK_CONFLICT"):
+            ben.write("x")
         os.pwrite(file.fileno(), b"ABCD", 0)
     ben.lock(0, 4)
     assert_equal(ben.read(), "ABCD456789")
@@ -346,3 +371,14 @@ def reload_peer_between_read_and_save():
     assert_equal((read_on_linux("ana"), read_on_linux("ben")), ("whole", ""))
     ana.reconnect()
     assert_refused(ana, "save_in_place", "a.blend")
+
+
+def replace_session_within_a_save():
+    """Prints the content that is published."""
+    ana = Client("ana")
+    save_on_linux("a.blend", "first")
+    ana.read_file("a.blend")
+    ana.open("a.blend", READ | WRITE, smb.FILE_OVERWRITE).write("half")
+    with ana.replace_session():
+        wait_until(lambda: list_conflicts("a.blend") or read_on_linux("a.blend") != "first")
+    print(read_on_linux("a.blend"))

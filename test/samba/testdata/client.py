@@ -1,6 +1,7 @@
 """SMB clients, and Linux users on another workstation, in a directory that the group anim can write."""
 
 import contextlib
+import copy
 import json
 import os
 import socket
@@ -78,9 +79,16 @@ def expect_status(*status_names):
 
 
 class Session(smb3.SMB3):
+    previous_session_id = 0
+
     def negotiateSession(self, *arguments):
         self._Connection["SequenceWindow"] = 0  # SMB3 assumes that a transport of the caller's has already carried a request.
         super().negotiateSession(*arguments)
+
+    def sendSMB(self, packet):
+        if packet["Command"] == smb.SMB2_SESSION_SETUP:
+            packet["Data"]["PreviousSessionId"] = self.previous_session_id
+        return super().sendSMB(packet)
 
 
 class Client:
@@ -90,18 +98,37 @@ class Client:
         self.user, self.address = user, f"127.4.{os.environ.get('CASE_INDEX', 0)}.{10 + machine_number}"
         self.connect()
 
-    def connect(self):
+    def connect(self, previous_session_id=0):
         self.socket = socket.create_connection((HOST, PORT), TIMEOUT_SECONDS, (self.address, 0))
         transport = nmb.NetBIOSTCPSession("", "gateway", HOST, sess_port=PORT, sock=self.socket)
         self.session = Session("gateway", HOST, session=transport, timeout=TIMEOUT_SECONDS, preferredDialect=smb.SMB2_DIALECT_30)
+        self.session.previous_session_id = previous_session_id
+        self.log_in()
+
+    def log_in(self):
         self.session.login(self.user, self.user)
-        self.tree_id = self.session.connectTree("studio")
+        self.session_state, self.tree_id = self.session._Session, self.session.connectTree("studio")
+
+    def add_user(self, user):
+        """Returns a client of another user on the same connection, as on a terminal server."""
+        added = copy.copy(self)
+        added.user = user
+        self.session._Session = self.session_state | {"SessionID": 0, "SessionFlags": 0, "SigningActivated": False, "TreeConnectTable": {}}
+        added.log_in()
+        return added
+
+    def replace_session(self):
+        """Reconnects before the server has noticed the end of the previous connection, whose socket it returns."""
+        previous_socket = self.socket
+        self.connect(self.session_state["SessionID"])
+        return previous_socket
 
     def reconnect(self):
         self.socket.close()
         self.connect()
 
     def send_request(self, command, body):
+        self.session._Session = self.session_state
         packet = self.session.SMB_PACKET()
         packet["Command"], packet["TreeID"], packet["Data"] = command, self.tree_id, body
         response = self.session.recvSMB(self.session.sendSMB(packet))
