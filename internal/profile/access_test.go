@@ -19,6 +19,9 @@ func (r *Recorder) IsEstablished(directory string) bool {
 	return err == nil && first.isEstablished
 }
 
+// Prefetch loads accesses as if an established profile offered them.
+func (r *Recorder) Prefetch(accesses []Access) { r.newPrefetcher(0).start(accesses, true) }
+
 func drawAccesses(t *rapid.T) []Access {
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Access {
 		access := Access{Path: "/" + rapid.StringMatching(`[ab/\xff]{0,4}`).Draw(t, "path"), IsDirectory: rapid.Bool().Draw(t, "isDirectory"), Identity: id.Identity{rapid.Byte().Draw(t, "identity")}}
@@ -103,5 +106,32 @@ func TestProfileOffersTheBytesOfTilesThatVary(t *testing.T) {
 	} {
 		p.addReport([]Access{{Path: "/texture", Ranges: step.ranges}}, true)
 		require.Equal(t, step.expectedPageCount*pageSize, p.getPage(0).accesses[0].VaryingBytes, "report %d", index)
+	}
+}
+
+func TestWholeFilesThatVaryBetweenTasksAreOfferedOnlyByName(t *testing.T) {
+	var p storedProfile
+	for index, step := range []struct{ readNames, expectedWholeNames string }{
+		{"sabc", "sabc"},
+		{"sabc", "sabc"},
+		{"sade", "sa"},
+		{"sde", "s"},
+		{"sde", "sade"},
+		{"sde", "sde"},
+		{"sdef", "sde"},
+		{"sdef", "sdef"},
+	} {
+		var accesses []Access
+		for _, name := range step.readNames {
+			accesses = append(accesses, Access{Path: string(name), IsWhole: true})
+		}
+		p.addReport(accesses, true)
+		wholeNames := ""
+		for _, access := range p.getPage(0).accesses {
+			if access.IsWhole {
+				wholeNames += access.Path
+			}
+		}
+		require.Equal(t, step.expectedWholeNames, wholeNames, "report %d", index)
 	}
 }

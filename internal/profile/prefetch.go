@@ -30,10 +30,20 @@ type prefetcher struct {
 	loadingBytes atomic.Int64
 	// batchFileCount limits the next batch. Only the caller of start uses it.
 	batchFileCount int
+	// unlistedBatches are those whose files the predictor may not have yet. Only the caller of start uses it.
+	unlistedBatches []*accessBatch
 
 	mu sync.Mutex
 	// directories has the node that each directory's path was found to have, which may not exist.
 	directories map[string]tree.Node
+}
+
+// accessBatch is consecutive accesses of a profile that are loaded together.
+type accessBatch struct {
+	accesses []Access
+	// listed ends once the predictor has their files.
+	listed     context.Context
+	markListed context.CancelFunc
 }
 
 func (r *Recorder) newPrefetcher(groupID uint32) *prefetcher {
@@ -60,15 +70,28 @@ func (p *prefetcher) start(accesses []Access, isEstablished bool) {
 				fileCount++
 			}
 		}
-		batch := slices.Clone(remaining[:count])
-		p.loadingBytes.Add(estimateBytes(batch...))
-		batches.Go(func() { p.loadBatch(ctx, batch, isEstablished, directoryLoad.Wait) })
+		batch, predecessors := p.addBatch(ctx, slices.Clone(remaining[:count]))
+		p.loadingBytes.Add(estimateBytes(batch.accesses...))
+		batches.Go(func() { p.loadBatch(ctx, batch, predecessors, isEstablished, directoryLoad.Wait) })
 		remaining = remaining[count:]
 	}
 	go func() {
 		defer cancel()
 		batches.Wait()
 	}()
+}
+
+// addBatch also returns the batches that the predictor must get first. It gives its room to whole files in the order of their
+// listing, so a large one that overtook the files before it would take theirs (journal/tiles.md).
+func (p *prefetcher) addBatch(ctx context.Context, accesses []Access) (added *accessBatch, predecessors []*accessBatch) {
+	p.unlistedBatches = slices.DeleteFunc(p.unlistedBatches, func(earlier *accessBatch) bool { return earlier.listed.Err() != nil })
+	if slices.ContainsFunc(accesses, func(access Access) bool { return access.IsWhole }) {
+		predecessors = slices.Clone(p.unlistedBatches)
+	}
+	added = &accessBatch{accesses: accesses}
+	added.listed, added.markListed = context.WithCancel(ctx)
+	p.unlistedBatches = append(p.unlistedBatches, added)
+	return added, predecessors
 }
 
 func isFile(access Access) bool { return !access.Identity.IsZero() && !access.IsDirectory }
@@ -153,7 +176,8 @@ func (p *prefetcher) loadNodes(ctx context.Context, identities []id.Identity) []
 }
 
 // loadBatch loads the recorded files at once, and then those whose names turn out to have other identities.
-func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, isEstablished bool, waitForDirectories func()) {
+func (p *prefetcher) loadBatch(ctx context.Context, loaded *accessBatch, predecessors []*accessBatch, isEstablished bool, waitForDirectories func()) {
+	batch := loaded.accesses
 	identities, replacements, isOutdated := make([]id.Identity, len(batch)), make([]id.Identity, len(batch)), p.isOutdated.Load()
 	defer p.loadingBytes.Add(-estimateBytes(batch...))
 	for index, access := range batch {
@@ -162,8 +186,12 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, isEstablishe
 		}
 	}
 	recorded := p.loadNodes(ctx, identities)
+	for _, predecessor := range predecessors {
+		<-predecessor.listed.Done()
+	}
 	if !isOutdated {
 		p.listFiles(batch, recorded, recorded, isEstablished)
+		loaded.markListed()
 	}
 	waitForDirectories()
 	for index := range batch {
@@ -175,6 +203,7 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, isEstablishe
 		}
 	}
 	p.listFiles(batch, p.loadNodes(ctx, replacements), recorded, isEstablished)
+	loaded.markListed()
 	if p.OnPrefetch != nil && ctx.Err() == nil {
 		p.OnPrefetch(batch)
 	}

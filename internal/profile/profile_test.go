@@ -2,6 +2,7 @@ package profile_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -48,8 +49,9 @@ type fixture struct {
 	// repeatedReadCount further reads of each range count only in the profiles.
 	repeatedReadCount int
 
-	mu       sync.Mutex
-	contents map[string][]byte
+	mu         sync.Mutex
+	contents   map[string][]byte
+	identities map[string]id.Identity
 	// prefetched has the accesses that each peer has loaded from profiles.
 	prefetched [peerCount][]profile.Access
 }
@@ -74,6 +76,7 @@ func requireMedianBelow(t *testing.T, limit time.Duration, measure func(*testing
 func runOnNewCluster(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: peerCount}), t: t, offset: readOffset, contents: map[string][]byte{}}
+		f.identities = map[string]id.Identity{}
 		for index, peer := range f.Peers {
 			service := profile.New(profile.Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree})
 			t.Cleanup(func() { _ = service.Close() })
@@ -111,11 +114,11 @@ func (f *fixture) createFiles(directory string, fileCount int) (paths []string) 
 		require.NoError(f.t, editor.Truncate(ctx, fileSize))
 		content, err := editor.Flush(ctx)
 		require.NoError(f.t, err)
-		create(layer, fmt.Sprint(index), namespace.NewNode{Kind: version.KindFile, Mode: 0o644, Content: content, Upload: upload})
+		identity := create(layer, fmt.Sprint(index), namespace.NewNode{Kind: version.KindFile, Mode: 0o644, Content: content, Upload: upload})
 		editor.Close()
 		upload.Close()
 		path := fmt.Sprintf("/%s/%d/%d", directory, index/10, index)
-		paths, f.contents[path] = append(paths, path), data
+		paths, f.contents[path], f.identities[path] = append(paths, path), data, identity
 	}
 	return paths
 }
@@ -349,5 +352,39 @@ func TestSlowTaskLearnsHowMuchAFasterOneHasRead(t *testing.T) {
 		f.load(2, paths, 20*time.Millisecond)
 		tasks.Wait()
 		require.Greater(t, f.predictors[2].GetRoom(readahead.TaskKey{}), int64(startAllowance))
+	})
+}
+
+// recordingSource records the end of each range that a predictor proposes.
+type recordingSource struct {
+	readahead.Source
+	endOffsets chan int64
+}
+
+func (s recordingSource) PrefetchRange(_ context.Context, _ version.Content, offset, length, _ int64) (isLocal bool) {
+	s.endOffsets <- offset + length
+	return false
+}
+
+func TestWholeFileIsProposedAfterEarlierFilesWhoseRootsArriveLater(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const firstBatchFileCount = 32
+		paths, peerTree := f.createFiles("shot", firstBatchFileCount+1), f.Namespaces[1].Tree
+		var accesses []profile.Access
+		for _, path := range paths {
+			accesses = append(accesses, profile.Access{Path: path, Identity: f.identities[path], Ranges: []profile.Range{{Length: readLength}}})
+		}
+		last := &accesses[firstBatchFileCount]
+		last.IsWhole, last.Ranges = true, nil
+		_, err := peerTree.Preload(t.Context(), 0, []id.Identity{last.Identity})
+		require.NoError(t, err)
+
+		source := recordingSource{readahead.NewSource(peerTree), make(chan int64, len(paths))}
+		f.recorders[1].Predictor = readahead.New(t.Context(), source, 0, nil)
+		f.recorders[1].Prefetch(accesses)
+		for range firstBatchFileCount {
+			require.EqualValues(t, readLength, <-source.endOffsets)
+		}
+		require.EqualValues(t, fileSize, <-source.endOffsets)
 	})
 }

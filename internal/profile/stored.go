@@ -14,6 +14,8 @@ const (
 	// offeredScore is the least score at which an item is offered. The items of the first task start with it.
 	offeredScore = 2
 	maxScore     = 4
+	// Tasks read different large files if one skips more than a maxSkippedDivisor-th of those that the profile has as whole.
+	maxSkippedDivisor = 4
 	// unusedLifetime drops the names that only tasks whose kernel hides lookups could vote on.
 	unusedLifetime = 6 * time.Hour
 
@@ -35,6 +37,9 @@ type storedProfile struct {
 	// lastSequence numbers the additions, so that a reader can ask for those since its last answer.
 	lastSequence  uint64
 	isEstablished bool
+	// hasVaryingWholeFiles limits the files that are offered as whole to those with maxScore. Any other would probably waste the
+	// task's allowance.
+	hasVaryingWholeFiles bool
 	// leaderAccessCount is the progress of the running task that is furthest ahead.
 	leaderAccessCount uint32
 	byteCount         int
@@ -120,6 +125,8 @@ func (p *storedProfile) addReport(accesses []Access, isComplete bool) {
 	now, initialScore, isUsed := time.Now(), int8(1), make(map[*storedAccess]bool, len(accesses))
 	if !p.isEstablished {
 		initialScore = offeredScore
+	} else if isComplete {
+		p.compareWholeFilesLocked(accesses)
 	}
 	for _, access := range accesses {
 		entry := p.findOrAddLocked(access.Path)
@@ -153,6 +160,25 @@ func (p *storedProfile) addReport(accesses []Access, isComplete bool) {
 		}
 		return isDropped
 	})
+}
+
+// compareWholeFilesLocked updates hasVaryingWholeFiles from the accesses of a task, before its votes are counted.
+func (p *storedProfile) compareWholeFilesLocked(accesses []Access) {
+	isWhole := func(entry *storedAccess) bool { return entry != nil && entry.IsWhole && entry.score >= offeredScore }
+	wholeCount, usedCount := 0, 0
+	for _, entry := range p.entries {
+		if isWhole(entry) {
+			wholeCount++
+		}
+	}
+	for _, access := range accesses {
+		if isWhole(p.byPath[access.Path]) {
+			usedCount++
+		}
+	}
+	if wholeCount > 0 {
+		p.hasVaryingWholeFiles = maxSkippedDivisor*(wholeCount-usedCount) > wholeCount
+	}
 }
 
 // addReadBytes records what a task has read. It precedes the task's addReport.
@@ -209,7 +235,8 @@ func (p *storedProfile) getPage(afterSequence uint64) page {
 		if result.lastSequence = entry.sequence; entry.score < offeredScore {
 			continue
 		}
-		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory, IsWhole: entry.IsWhole, VaryingBytes: entry.VaryingBytes}
+		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory, VaryingBytes: entry.VaryingBytes}
+		offered.IsWhole = entry.IsWhole && (!p.hasVaryingWholeFiles || entry.score == maxScore)
 		for index, r := range entry.Ranges {
 			if entry.rangeScores[index] >= offeredScore && !entry.IsWhole {
 				offered.Ranges = append(offered.Ranges, r)

@@ -122,11 +122,7 @@ func TestSmallTexturesWithVaryingTilesLoadDuringTheLayers(t *testing.T) {
 		shot := f.addProductionShot("/shot", shotLayouts["by kind"])
 		f.listFiles(shot.layers)
 		f.predictor.RecordProfile(f.caller.TaskKey, 180*miB)
-		var listed []ListedFile
-		for _, n := range shot.textures {
-			n.isLeased, listed = true, append(listed, ListedFile{Name: path.Base(n.path), Node: n.Node, Ranges: []Range{{0, 16 * kiB}}, VaryingBytes: 160 * kiB, IsConfirmed: true})
-		}
-		f.predictor.ListFiles(f.caller.TaskKey, listed)
+		f.listTexturesWithVaryingTiles(shot.textures)
 		f.listFiles(shot.caches[15:])
 		f.readFilesOnThreads(shot.layers, 4)
 		assert.Greater(t, f.unreadBytes, int64(40*miB), "bytes that are proposed when the layers end")
@@ -168,4 +164,26 @@ func TestFinishedLoadOfAnotherTaskSavesDependentReads(t *testing.T) {
 		f.readFilesOnThreads(shot.caches[:len(shot.caches)/4], 4)
 		f.requireShares(maxWastedShare, 0.25)
 	})
+}
+
+// A task that follows a running one gets its full allowance only when that has ended.
+func TestCachesOfARunningTaskLeaveTheRoomToTextures(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		shot := f.addProductionShot("/shot", shotLayouts["by kind"])
+		f.listFiles(shot.layers)
+		f.listTexturesWithVaryingTiles(shot.textures[:100])
+		f.listFiles(shot.caches[15:])
+		f.readFilesOnThreads(shot.layers, 4)
+		for _, n := range shot.caches {
+			assert.False(t, n.isProposed[0], "%s is proposed before any texture was read", n.path)
+		}
+	})
+}
+
+func (f *fixture) listTexturesWithVaryingTiles(files []*fakeNode) {
+	var listed []ListedFile
+	for _, n := range files {
+		n.isLeased, listed = true, append(listed, ListedFile{Name: path.Base(n.path), Node: n.Node, Ranges: []Range{{0, 16 * kiB}}, VaryingBytes: 160 * kiB, IsConfirmed: true})
+	}
+	f.predictor.ListFiles(f.caller.TaskKey, listed)
 }

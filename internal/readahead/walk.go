@@ -161,7 +161,7 @@ func (t *task) runPlanner() time.Duration {
 	}
 	if p.planTiledFiles() {
 		p.isIncomplete = true
-	} else {
+	} else if p.isBacked() { // Otherwise more tiled files qualify once it is, and need the room.
 		p.planPendingFiles(p.listedTiledCount)
 	}
 	if !p.isIncomplete {
