@@ -54,6 +54,7 @@ type Channel struct {
 	isLargeReadBlocked atomic.Bool
 	follower           follower
 	waitPredictor      waitPredictor
+	postponed          postponedWork
 	offloaded          offloadedRequests
 	watchdog           watchdog
 	gate               gate

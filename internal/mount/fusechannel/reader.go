@@ -232,6 +232,7 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 		}
 		r.logReplyError(header.Opcode, r.writeReply(header, appendVector(make([]unix.Iovec, 0, 1), reply[:length])))
 	}
+	r.runPostponed(header.Unique)
 }
 
 func (c *Channel) recordCapabilities(initReply []byte) {

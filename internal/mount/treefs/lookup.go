@@ -5,6 +5,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -22,13 +23,17 @@ const (
 // FindChild returns the node that name has in the request's directory, and that directory.
 func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, parent tree.Node, err error) {
 	caller := r.getPredictedCaller()
+	var cachedEntry version.Entry
+	var wasCached bool
 	err = r.ReadDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
 		parent = directory
 		child, err = snapshot.LookupAndReport(r, directory, name, func(entry version.Entry, isCached bool) {
-			r.fs.predictor.RecordLookup(caller, directory, entry, isCached, r.locateInode)
+			if cachedEntry, wasCached = entry, isCached; !isCached { // Its neighbors load while it waits.
+				r.fs.predictor.RecordLookup(caller, directory, entry, false, r.locateInode)
+			}
 		})
 		if child.IsLost() && r.Inode.Kind != nodes.CurrentDirectory { // The kernel would keep its attributes if the block returned.
 			return tree.NewLostError()
@@ -42,10 +47,22 @@ func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, par
 	if err == nil {
 		err = r.CheckEnforceable(child)
 	}
-	if origin == RecordedLookup && err == nil {
-		r.fs.Accesses.RecordLookup(r.GetThread().ProcessID, caller.GroupID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name)), child)
+	if err == nil {
+		r.recordLookup(caller, name, origin, parent, child, cachedEntry, wasCached)
 	}
 	return child, parent, err
+}
+
+// recordLookup tells the profile, and the predictor unless the lookup has waited and so done that. The caller waits for neither.
+func (r *Request[State]) recordLookup(caller readahead.Caller, name string, origin LookupOrigin, parent, child tree.Node, entry version.Entry, wasCached bool) {
+	r.fs.Kernel.Postpone(r.ID, func() {
+		if wasCached {
+			r.fs.predictor.RecordLookup(caller, parent, entry, true, r.locateInode)
+		}
+		if origin == RecordedLookup {
+			r.fs.Accesses.RecordLookup(r.GetThread().ProcessID, caller.GroupID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name)), child)
+		}
+	})
 }
 
 // ReadDirectory calls read with the request's directory, which may no longer exist. As in tree.Read, read may run more

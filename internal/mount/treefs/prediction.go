@@ -56,7 +56,8 @@ func (r *Request[State]) RecordListing(directory tree.Node) {
 
 // RecordReader notes that the caller has opened a current file only for reading.
 func (r *Request[State]) RecordReader(file tree.Node) {
-	r.fs.predictor.RecordOpen(r.getPredictedCaller(), file)
+	caller := r.getPredictedCaller()
+	r.fs.Kernel.Postpone(r.ID, func() { r.fs.predictor.RecordOpen(caller, file) })
 }
 
 // RecordWriter notes that the caller opens a current file for writing.
