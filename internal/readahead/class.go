@@ -71,7 +71,7 @@ func (c *class) getPattern() pattern {
 		return c.cached
 	}
 	c.cached, c.isChanged = pattern{}, false
-	var prefixLengths, readByteCounts, runLengths []int64
+	prefixLengths, readByteCounts, runLengths := make([]int64, 0, sampleCount), make([]int64, 0, sampleCount), make([]int64, 0, sampleCount)
 	for _, f := range c.files {
 		if length, isKnown := f.getPrefixLength(); isKnown {
 			prefixLengths, readByteCounts = append(prefixLengths, length), append(readByteCounts, f.readBytes)

@@ -11,15 +11,18 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
+// fillBudget stands for distant guesses that were wrong.
+func fillBudget(t *task) {
+	var distant charge
+	t.markReserved(&distant, walkReserve)
+	t.adjustCharge(&distant, 2*maxStartAllowance)
+	t.expireCharge(&distant)
+}
+
 func TestOwnDirectoryIsPredictedAfterDistantGuessesHaveFilledTheBudget(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		files := f.addFiles("/shot/layers", "", 200, 8*kiB)
-		f.predictor.updateTask(f.caller.TaskKey, func(t *task) {
-			var distant charge
-			t.markReserved(&distant, walkReserve)
-			t.adjustCharge(&distant, 2*maxStartAllowance)
-			t.expireCharge(&distant)
-		})
+		f.predictor.updateTask(f.caller.TaskKey, fillBudget)
 		f.readFiles(files)
 		assert.Less(t, f.missedCount, 30)
 	})
@@ -105,5 +108,22 @@ func TestDirectoryThatAProfileLacksCostsOneWait(t *testing.T) {
 		f.missedCount = 0
 		f.readFiles(unlisted)
 		assert.LessOrEqual(t, f.missedCount, 2, "the directory and its first file")
+	})
+}
+
+func TestSeriesOfWrittenDirectoriesIsPredictedWithAFullBudget(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var files []*fakeNode
+		for index := range 12 {
+			files = append(files, f.addFiles(fmt.Sprintf("/shot/layer%02d/v1", index), ".usda", 25, 8*kiB)...)
+			f.predictor.extendBackoff(files[len(files)-1].parent.Identity)
+		}
+		output := f.addFiles("/shot/output", ".usda", 25, 8*kiB)
+		f.predictor.updateTask(f.caller.TaskKey, fillBudget)
+		f.readFiles(files[:75])
+		f.missedCount = 0
+		f.readFiles(files[75:])
+		assert.LessOrEqual(t, f.missedCount, 9, "of 27 without the series")
+		assert.Zero(t, countPreloaded(output))
 	})
 }

@@ -78,7 +78,7 @@ func (t *task) moveWalk(reached *item, isMiss bool) {
 	for ; reached.parent != nil; reached = &reached.parent.item {
 		reached.parent.lastName = reached.name
 	}
-	if isMiss || isNewDirectory && t.resumeBytes == 0 {
+	if isMiss || isNewDirectory && (t.resumeBytes == 0 || t.position.findSeries() != nil) {
 		t.requestPlan()
 	}
 }
@@ -159,6 +159,7 @@ func (t *task) runPlanner() time.Duration {
 	} else {
 		p.planMissPosition()
 	}
+	p.planSeries()
 	if p.planTiledFiles() {
 		p.isIncomplete = true
 	} else if p.isBacked() { // Otherwise more tiled files qualify once it is, and need the room.
@@ -185,6 +186,7 @@ func (t *task) planNearMiss() {
 	t.applyPendingUpdates()
 	p := &plan{task: t}
 	p.planMissPosition()
+	p.planSeries()
 	p.startLoads()
 	t.mu.Unlock()
 	t.sendProposals(p.proposals)
@@ -196,12 +198,22 @@ func (p *plan) planMissPosition() {
 	if d == nil || p.isOnlyWriting() {
 		return
 	}
-	near := &plan{task: p.task, isScattered: p.hasScatteredClass(), maxVisitCount: maxNearVisitCount, level: confidenceHigh, top: d}
+	near := p.newNearPlan()
+	near.top = d
 	near.visitDirectory(d, nil, false)
 	near.isSecondSweep, near.level, near.visitCount = true, confidenceMedium, 0
 	if near.visitDirectory(d, nil, false); p.missPosition == d && !d.isLoading && !d.isListing && near.loadingCount == 0 {
 		p.missPosition = nil
 	}
+	p.addPlan(near)
+}
+
+// newNearPlan returns a short pass, which never yields the task's lock.
+func (t *task) newNearPlan() *plan {
+	return &plan{task: t, isScattered: t.hasScatteredClass(), maxVisitCount: maxNearVisitCount, level: confidenceHigh}
+}
+
+func (p *plan) addPlan(near *plan) {
 	p.loads, p.listings, p.proposals = append(p.loads, near.loads...), append(p.listings, near.listings...), append(p.proposals, near.proposals...)
 	p.tiledFiles, p.tileRefundBytes = append(p.tiledFiles, near.tiledFiles...), p.tileRefundBytes+near.tileRefundBytes
 }
