@@ -54,8 +54,8 @@ func (t *task) refreshItems(window []*item, missed *item, forgetCount int) {
 			identities = append(identities, missed.identity)
 		}
 		for _, used := range outdated {
-			if used.isFound && t.chargeRefresh(used) { // It is loaded again only after a further use.
-				used.isFound, identities = false, append(identities, used.identity)
+			if !used.isRefreshed && t.chargeRefresh(used) {
+				used.isFound, used.isRefreshed, identities = false, true, append(identities, used.identity)
 			}
 		}
 	})

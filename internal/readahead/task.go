@@ -80,6 +80,8 @@ type item struct {
 	isRequested, isLoading bool
 	// isFound is set once the task has looked it up or read it.
 	isFound bool
+	// isRefreshed is set from a refresh until the task finds it again.
+	isRefreshed bool
 	// useNumber is its position in usedItems, from 1, or zero.
 	useNumber  int
 	rootCharge charge
@@ -275,7 +277,7 @@ func (d *directory) countUse(fileCount int) {
 // markFound refunds a predicted root.
 func (t *task) markFound(found *item) {
 	if !found.isFound {
-		found.isFound = true
+		found.isFound, found.isRefreshed = true, false
 		t.refundCharge(&found.rootCharge, found.rootCharge.byteCount, rootHitBytes)
 		t.earnedBytes += getRootBytes(found.node) / denseDivisor
 		t.resumeIfRefunded()
@@ -351,6 +353,9 @@ func (t *task) recordOpen(node tree.Node) {
 	if f.isWritten = isJustOverwritten(node, f.parent); wasWritten && !f.isWritten {
 		t.markFound(&f.item)
 		t.moveWalk(&f.item, f.wasMissed)
+	}
+	if f.wasMissed {
+		t.refreshAfter(&f.item)
 	}
 	f.wasMissed = false
 	t.useFile(f)
