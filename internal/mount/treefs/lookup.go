@@ -55,12 +55,13 @@ func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, par
 
 // recordLookup tells the profile, and the predictor unless the lookup has waited and so done that. The caller waits for neither.
 func (r *Request[State]) recordLookup(caller readahead.Caller, name string, origin LookupOrigin, parent, child tree.Node, entry version.Entry, wasCached bool) {
+	processID := r.GetThread().ProcessID // The thread may end after the reply.
 	r.fs.Kernel.Postpone(r.ID, func() {
 		if wasCached {
 			r.fs.predictor.RecordLookup(caller, parent, entry, true, r.locateInode)
 		}
 		if origin == RecordedLookup {
-			r.fs.Accesses.RecordLookup(r.GetThread().ProcessID, caller.GroupID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name)), child)
+			r.fs.Accesses.RecordLookup(processID, caller.GroupID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name)), child)
 		}
 	})
 }
