@@ -5,10 +5,14 @@ package storage
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/receipt"
 )
+
+// ErrLateHolder reports that a block would be durable sooner with a new result of Blocks.FindNonce.
+var ErrLateHolder = errkind.Unavailable.Errorf("a holder of the steered block is late")
 
 // Blocks stores and locates blocks. It is safe for concurrent use. Reads go through a version.Store.
 type Blocks interface {
@@ -56,6 +60,8 @@ type Upload interface {
 	// RetryUntilClose keeps a block that too few peers accept readable and in flight until Close, unless they are full. It
 	// is for blocks that the caller cannot make again.
 	RetryUntilClose()
+	// AllowRedraft lets Wait fail with ErrLateHolder, if the only block is one whose nonce the caller can choose again.
+	AllowRedraft()
 	// Close abandons the blocks that are not yet durable: they are not retried. Later calls of Put and Wait fail.
 	Close()
 }

@@ -12,10 +12,11 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// ErrRetry reports that an attempt ran on outdated state and changed nothing. Another attempt sees newer state.
+// ErrRetry reports that an attempt ran on outdated state, or met a late holder, and changed nothing. Another attempt sees newer state.
 var ErrRetry = errors.New("the attempt conflicted with a concurrent change")
 
 // Update runs build on the current tree and commits what it drafts, repeating both while other commits interfere.
@@ -128,7 +129,12 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 	transaction.Epoch = min(transaction.Epoch, t.Ring.GetEpoch())
 	for _, upload := range change.uploads {
 		if transaction.UnsyncedBlocks == nil {
-			if err := upload.Wait(ctx); err != nil {
+			if change.isSteered && upload == change.upload {
+				upload.AllowRedraft()
+			}
+			if err := upload.Wait(ctx); errors.Is(err, storage.ErrLateHolder) {
+				return pointer.Commit{}, ErrRetry
+			} else if err != nil {
 				return pointer.Commit{}, err
 			}
 		}

@@ -66,6 +66,9 @@ func (b *outgoingBlock) hedgeLateCopies() {
 		return
 	}
 	now := uploader.Peers.GetUptime()
+	if b.tryRedraftLocked(now) {
+		return
+	}
 	age, hasHedged := now-b.startTime, false
 	nextDelay := max(age, b.hedgeDelay)
 	for index := range b.attempts {

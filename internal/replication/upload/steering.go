@@ -2,6 +2,7 @@ package upload
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -60,6 +61,7 @@ type steering struct {
 type storeLatency struct {
 	mean, sampleTime time.Duration
 	pendingTime      time.Duration // when a store in flight began, or zero
+	isLate           bool          // it has answered no store since a block was to be redrafted for it
 }
 
 // measureStore records the latency of a store at target, from now until end is called, if target is in the set.
@@ -71,7 +73,8 @@ func (uploader *Uploader) measureStore(target *peers.Peer) (end func()) {
 		return func() {}
 	}
 	latency := s.latencies[target]
-	s.latencies[target] = storeLatency{latency.mean, startTime, cmp.Or(latency.pendingTime, startTime)}
+	latency.sampleTime, latency.pendingTime = startTime, cmp.Or(latency.pendingTime, startTime)
+	s.latencies[target] = latency
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -98,6 +101,7 @@ func (uploader *Uploader) FindNonce(block []byte) uint32 {
 	nonce := id.FindNonce(block, uint32(attemptFactor*uploader.Layout.Count/bucketCount), func(hashPrefix uint32) bool { return isAccepted[hashPrefix>>shift] })
 	if nonce != 0 {
 		uploader.steeredBlocks.Inc()
+		uploader.redraftBudget.RecordRequests(1)
 	}
 	return nonce
 }
@@ -107,16 +111,22 @@ func (uploader *Uploader) getSteeredBuckets(size int) (isAccepted []bool, bucket
 	s, now := &uploader.steering, uploader.Peers.GetUptime()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isUsable := s.set != nil && uploader.isPrompt(s.set, now) && uploader.isCurrent(s.set)
-	isDue := !isUsable || s.cost >= maxSetCost || now-s.chooseTime >= maxSetDuration || s.isSlowLocked(s.set, now)
-	if isDue && (now-s.chooseTime >= minSetDuration || s.set != nil && !isUsable) {
-		uploader.chooseSetLocked(now)
-	}
+	uploader.updateSetLocked(now)
 	if s.set == nil {
 		return nil, 0
 	}
 	s.cost += size + blockCost
 	return s.isAccepted, len(s.set.buckets)
+}
+
+// updateSetLocked leaves a set that is slow, outdated or used up.
+func (uploader *Uploader) updateSetLocked(now time.Duration) {
+	s := &uploader.steering
+	isUsable := s.set != nil && uploader.isPrompt(s.set, now) && uploader.isCurrent(s.set)
+	isDue := !isUsable || s.cost >= maxSetCost || now-s.chooseTime >= maxSetDuration || s.isSlowLocked(s.set, now)
+	if isDue && (now-s.chooseTime >= minSetDuration || s.set != nil && !isUsable) {
+		uploader.chooseSetLocked(now)
+	}
 }
 
 func (uploader *Uploader) isPrompt(set *memberSet, now time.Duration) bool {
@@ -139,11 +149,11 @@ func listMemberLocations(locations []locator.Location) []locator.Location {
 	return locations
 }
 
-// isSlowLocked reports whether a member of set has a mean above maxLatency, or a store in flight of twice that age.
+// isSlowLocked reports whether a member of set is late, or has a mean above maxLatency or a store in flight of twice that age.
 func (s *steering) isSlowLocked(set *memberSet, now time.Duration) bool {
 	return slices.ContainsFunc(set.locations, func(member locator.Location) bool {
 		latency := s.latencies[member.Peer]
-		return latency.mean > s.maxLatency || latency.pendingTime != 0 && now-latency.pendingTime > 2*s.maxLatency
+		return latency.isLate || latency.mean > s.maxLatency || latency.pendingTime != 0 && now-latency.pendingTime > 2*s.maxLatency
 	})
 }
 
@@ -172,6 +182,10 @@ func (uploader *Uploader) chooseSetLocked(now time.Duration) {
 		sets = uploader.listFastSetsLocked(now, true)
 	}
 	if len(sets) == 0 {
+		sets = uploader.listFastSetsLocked(now, false)
+	}
+	if len(sets) == 0 { // Every set has been slow once. Unsteered saves would meet all of those members, and share nothing.
+		maps.DeleteFunc(latencies, func(_ *peers.Peer, latency storeLatency) bool { return latency.pendingTime == 0 })
 		sets = uploader.listFastSetsLocked(now, false)
 	}
 	if len(sets) == 0 {

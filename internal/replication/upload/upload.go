@@ -31,10 +31,10 @@ var errUploadClosed = errkind.Canceled.Errorf("the upload is closed")
 
 // Upload stores the blocks of one save. It is safe for concurrent use.
 type Upload struct {
-	uploader               *Uploader
-	putBytes, durableBytes atomic.Int64
-	hasNoTimeout           atomic.Bool
-	localCopies            localCopies
+	uploader                    *Uploader
+	putBytes, durableBytes      atomic.Int64
+	hasNoTimeout, allowsRedraft atomic.Bool
+	localCopies                 localCopies
 
 	mu sync.Mutex
 	// blocks has every hash that was put. The value is nil once the block is durable or has failed.

@@ -58,19 +58,19 @@ type Uploader struct {
 	Config
 	EpochHolds EpochHolds
 
-	uploadBudget       *semaphore.Weighted // bytes of blocks that are not yet durable
-	shortUploadReserve *semaphore.Weighted // further ones
-	uploadingBytes     atomic.Int64        // the part of those two that is in use
-	localCopyBudget    *semaphore.Weighted // bytes of localCopies in memory
-	openUploads        sync.Map            // set of the *Upload that have a block
-	lateTargets        sync.Map            // set of the *peers.Peer that have answered no store since a copy there was replaced
-	storeLatencies     [laneCount]peers.LatencyEstimator
-	tailLatencies      [laneCount]tailLatency
-	steering           steering
-	lanes              laneTable
-	retryBudget        rpc.RetryBudget
+	uploadBudget               *semaphore.Weighted // bytes of blocks that are not yet durable
+	shortUploadReserve         *semaphore.Weighted // further ones
+	uploadingBytes             atomic.Int64        // the part of those two that is in use
+	localCopyBudget            *semaphore.Weighted // bytes of localCopies in memory
+	openUploads                sync.Map            // set of the *Upload that have a block
+	lateTargets                sync.Map            // set of the *peers.Peer that have answered no store since a copy there was replaced
+	storeLatencies             [laneCount]peers.LatencyEstimator
+	tailLatencies              [laneCount]tailLatency
+	steering                   steering
+	lanes                      laneTable
+	retryBudget, redraftBudget rpc.RetryBudget
 
-	uploadedBytes, hedgedCopies, steeredBlocks, resentCopies, missedAlwaysOnCopies prometheus.Counter
+	uploadedBytes, hedgedCopies, steeredBlocks, redraftedBlocks, resentCopies, missedAlwaysOnCopies prometheus.Counter
 
 	directoryRefresh, relocations singleflight.Group
 }
@@ -94,6 +94,9 @@ func New(config Config) *Uploader {
 		}),
 		steeredBlocks: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "steered_blocks_total", Help: "Root blocks whose nonce sent them to the holders that this peer uses for its frequent saves.",
+		}),
+		redraftedBlocks: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "redrafted_blocks_total", Help: "Steered root blocks that were abandoned for a late holder, and saved again on other holders.",
 		}),
 		missedAlwaysOnCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged with fewer always-on copies than their bucket has.",
