@@ -44,6 +44,8 @@ type pattern struct {
 	prefixLength, readBytes int64
 	// runLength is that of the sequential runs, if most of them are about equally long and end before their files do.
 	runLength int64
+	// isStreamed is set if there is a runLength, and half of the files have a run. A few tiles can form one by chance.
+	isStreamed bool
 }
 
 func appendSample[Sample any](samples []Sample, added Sample) []Sample {
@@ -72,9 +74,13 @@ func (c *class) getPattern() pattern {
 	}
 	c.cached, c.isChanged = pattern{}, false
 	prefixLengths, readByteCounts, runLengths := make([]int64, 0, sampleCount), make([]int64, 0, sampleCount), make([]int64, 0, sampleCount)
+	streamedCount := 0
 	for _, f := range c.files {
 		if length, isKnown := f.getPrefixLength(); isKnown {
 			prefixLengths, readByteCounts = append(prefixLengths, length), append(readByteCounts, f.readBytes)
+			if slices.ContainsFunc(f.streams, func(s *stream) bool { return s.isSampled }) {
+				streamedCount++
+			}
 		}
 	}
 	if len(prefixLengths) > 0 {
@@ -89,7 +95,7 @@ func (c *class) getPattern() pattern {
 	}
 	if slices.Sort(runLengths); len(runLengths) > 0 {
 		if lower, upper := runLengths[len(runLengths)/4], runLengths[3*len(runLengths)/4]; upper != wholeLength && 4*upper <= 5*lower {
-			c.cached.runLength = upper
+			c.cached.runLength, c.cached.isStreamed = upper, 2*streamedCount >= len(prefixLengths)
 		}
 	}
 	return c.cached

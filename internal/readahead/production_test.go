@@ -187,3 +187,17 @@ func (f *fixture) listTexturesWithVaryingTiles(files []*fakeNode) {
 	}
 	f.predictor.ListFiles(f.caller.TaskKey, listed)
 }
+
+// The tiles of a small texture sometimes follow each other closely enough to form a run.
+func TestOneSequentialRunLeavesAClassTiled(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		shot, other := f.addProductionShot("/shot", shotLayouts["by kind"]), f.addFile("/library/other.tx", 2*miB)
+		f.readRange(other, miB, 300*kiB)
+		f.readFilesOnThreads(shot.layers, 1)
+		f.predictor.RecordFinishedLoad(f.caller.TaskKey, 180*miB)
+		f.missedReadCount = 0
+		f.readTiles(shot.textures, 4)
+		t.Logf("%d of %d reads were missed", f.missedReadCount, 9*len(shot.textures))
+		assert.Less(t, f.missedReadCount, 1100)
+	})
+}

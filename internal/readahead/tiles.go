@@ -38,7 +38,7 @@ func predictTileBytes(f *file) int64 {
 	switch known := f.class.getPattern(); {
 	case !known.isKnown:
 		return f.listedTileBytes
-	case known.readBytes > known.prefixLength && known.runLength == 0: // A long run is predicted as a stream.
+	case known.readBytes > known.prefixLength && !known.isStreamed:
 		return known.readBytes
 	}
 	return 0
