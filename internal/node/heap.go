@@ -28,6 +28,8 @@ const (
 	// A node that allocates less than idleAllocationRate bytes per second for an idleCheckInterval has become idle.
 	idleAllocationRate = 256 << 10
 	idleCheckInterval  = 15 * time.Second
+	// An idle node collects once it has allocated an idleGarbageDivisor-th of its live heap.
+	idleGarbageDivisor = 4
 )
 
 // heapTuner sets how much a node allocates between two garbage collections. By default a holder, whose live heap is
@@ -54,18 +56,23 @@ func startHeapTuner(peer *PeerConfig) {
 	}
 }
 
-// releaseMemoryWhenIdle returns the heap's headroom to the system after each load. Go would take five minutes.
+// releaseMemoryWhenIdle returns the heap's headroom to the system after each load, for which Go would take five minutes, and keeps
+// the garbage of an idle node from doubling its heap.
 func releaseMemoryWhenIdle() {
-	sample, wasIdle := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}, false
-	var lastBytes uint64
+	samples, wasIdle := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}, false
+	var lastBytes, releaseBytes uint64
 	for range time.Tick(idleCheckInterval) {
-		metrics.Read(sample)
-		isIdle := float64(sample[0].Value.Uint64()-lastBytes) < idleAllocationRate*idleCheckInterval.Seconds()
+		metrics.Read(samples)
+		allocatedBytes := samples[0].Value.Uint64()
+		isIdle := float64(allocatedBytes-lastBytes) < idleAllocationRate*idleCheckInterval.Seconds()
 		if isIdle && !wasIdle {
 			runtime.GC() // moves the pools' buffers to their victim caches, which the next collection frees
-			debug.FreeOSMemory()
 		}
-		lastBytes, wasIdle = sample[0].Value.Uint64(), isIdle
+		if isIdle && (!wasIdle || allocatedBytes-releaseBytes > samples[1].Value.Uint64()/idleGarbageDivisor) {
+			debug.FreeOSMemory()
+			releaseBytes = allocatedBytes
+		}
+		lastBytes, wasIdle = allocatedBytes, isIdle
 	}
 }
 
