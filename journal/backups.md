@@ -63,7 +63,8 @@ A limit of 32,768 blocks, with smaller index objects, gave the figures above. Th
 
 ## What the libraries cost other commands
 
-gocloud.dev imports gRPC, whose debug page uses `html/template`. That keeps the linker from removing any unused method, also those of S3's client. The build tag `grpcnotrace`, which the Debian package uses, omits the page.
+The first version used gocloud.dev, which imports gRPC, whose debug page uses `html/template`. That kept the linker from removing any unused method, also those of S3's client. The build tag `grpcnotrace` omitted the page.
+The destinations now call `os` and the S3 client directly, which needs [no tag](node-memory.md#the-programs-own-pages). The figures here are from before that.
 
 | | Without backups | With | With the tag |
 |---|---|---|---|

@@ -282,3 +282,16 @@ was 31% of a lookup's handler, and matching save rules a quarter of an OPEN's. T
 profile's messages and left the median at 239-242 against 179-255.
 
 With yielding back, and on a 32-core machine with Linux 7.3, a warm `search-path` took 170 ms against MooseFS's 1,039-1,240, and a first `ls -lR` 240 against 791-896.
+
+## Work after the reply
+
+On the quiet 32-core machine the kernel moves the caller, so the reader follows it for only a sixth of a small shot's requests. The others take 50-60 µs at the median from a reply to the next request, and the reader spins meanwhile.
+A third of a lookup's handler was the records for the profile and the predictor, which the answer does not need. They now run after the reply, as does an open's record. A lookup that must wait still reports first, so that its neighbors load meanwhile.
+
+The median handler of a lookup fell from 7.6 to 5.3 µs, where 62e90e5 has 6.6, in one run each on the shared machine. A reader that shares its caller's core gains nothing.
+
+| Not built | Why |
+|---|---|
+| `FOPEN_NOFLUSH` for read-only opens, which would save a seventh of the round trips | Any close of a file must end its process's record locks, and a lock can be taken after the open |
+| A READ's record after its reply | It decides whether the fetch is of the whole file |
+| Keeping a pinned reader through a handler that blocks | The quiet machine's reader is rarely pinned. On the shared one, the twelve requests after each wait cost a load about 9 ms |

@@ -86,3 +86,32 @@ started no prefetch of its own. And entering the shots' parent leased the direct
 | `true` | 11.9 | 11.7 | 12.5 |
 | `cat` of 300 files | 21.4 | 20.9 | 21.9 |
 | The same after saves of eight of them | 22.0 | 23.2 | 26.0 |
+
+## A third trace, on the quiet machine
+
+Both builds logged every FUSE request, on 16 peers with 8 mounts and Linux 6.18. Each cell is the mean for one of 100 loads, in two runs. A slow request took over 0.3 ms.
+
+| For each load | 62e90e5 | d022bbe |
+|---|---|---|
+| **Median/p99 ms** | 266/440, 241/384 | 290/536, 300/583 |
+| From a reply to the thread's next request, ms | 210, 189 | 220, 223 |
+| Slow lookups; their ms | 8.4, 8.3; 6.7, 6.5 | 20.8, 19.6; 20.0, 18.5 |
+| Slow READs; their ms | 10.7, 8.8; 9.1, 6.7 | 12.4, 11.7; 11.0, 10.9 |
+| The other lookups; opens; READs, ms | 28, 26; 9.5, 8.9; 4.2, 4.2 | 30, 30; 11.6, 11.6; 5.7, 5.8 |
+| CPU seconds in all: the mounts' peers; the ring | 32.6, 30.0; 5.8, 5.3 | 34.6, 34.6; 7.3, 7.2 |
+
+So the largest single difference was lookups that wait. Longer loads also overlap more often, and a request then takes 124 µs to follow the last one instead of 80. A build that logged the state of each missed name found three causes.
+
+| Cause | Change | Missed lookups in the run, the saves' own included |
+|---|---|---|
+| | None | 1,897 and 1,779 |
+| A repeated load found its changed files by the walk, which skips directories that are being written, and knew nothing of files that were replaced by a rename | A miss reloads the changed entries that followed it the last time, their replacements, and the ranges that were read | |
+| Behind a profile even a miss brought no neighbors, so an asset that the profile lacked cost a wait for each file | The short pass over the missed directory always runs | 1,482 with both |
+| The budget is full from the third second on. Each directory of a shot then cost three waits | The next two directories of a numbered series use the near reserve | 1,306 |
+
+Those are single runs on the shared machine, where slow lookups fell from 1,862 to 1,240, against 921 at 62e90e5. The bytes fetched stayed at 513-547 MB. [Recording after the reply](fuse-round-trip.md#work-after-the-reply) shortens the other lookups.
+
+**A wrong guess: that a pause of 250 ms could end the walk's evidence**, so that successive loads would not extend it to other shots, whose roots are 4-11 MB of a mount's waste. A reset at the first distant file came
+too late, since the shot's directories had already started the walk. A reset at the first distant directory cannot tell a pause from a read that stalls in a peak. It was removed.
+
+The rest of the waste is as spread: 3-12 MB of profiles that contain several loads, and 4-13 MB of files that were fetched whole for their tiles or taken for streams.

@@ -44,3 +44,25 @@ collector run continuously.
 
 A heap profile of an idle peer showed 2.5 MB in `regexp`. `[\pL\pN...]{0,62}` copies the Unicode tables for each
 repetition, which also cost every command 12 ms at start (`GODEBUG=inittrace=1`). The length is now checked apart.
+
+## The program's own pages
+
+Among 1,000 peers an idle one had grown from 50 MiB at 62e90e5 to 62-64 at d022bbe, against a limit of 60. With 64 peers, 11.2 of the 12.4 added MiB were pages of the program. The kernel maps
+the neighbors of each page that is touched, and the initializers touch every package, so about 70% of the code and its tables are resident whether they run or not. Only a smaller program helps.
+
+| Each row adds to the one before | Code and tables, MB | Of those resident, MiB | Anonymous MiB | `pumalo version`: CPU ms; page faults |
+|---|---|---|---|---|
+| 62e90e5 | 40.1 | 29.0 | 14.2 | 10.5; 987 |
+| d022bbe | 65.8 | 40.2 | 15.4 | 12.8; 1,305 |
+| [Without gocloud.dev](backups.md#what-the-libraries-cost-other-commands) | 49.0 | 33.6, with ten peers | | |
+| One instantiation of otter's cache for the small tables | 46.0 | | | ; 1,127 |
+| Regular expressions are compiled at their first use | 46.1 | | | 10.7; 1,058 |
+| The same with cgo, as a plain `go build` has it | 47.1 | 33.9 | 15.1 | |
+| An idle node collects after a quarter of its live heap | 47.1 | 34.1 | 13.9 | |
+
+The memory is the median of 64 peers, 75 s after their start, in one run each. The builds without a remark are static. The commands are medians of 200 alternating runs, on a machine with a load average of 70.
+
+- The last change costs a collection of 20-30 ms about every 30 s, in the second minute of that cluster. That is up to 0.1% of a core.
+- A command's start is mostly page faults: half of its CPU time, by `perf`. The S3 library's initializers still allocate 0.4 MB of all 1.4, for its tables of endpoints.
+- Not taken: `MADV_DONTNEED` on the program's pages after the start. It would lower the figure and free nothing, since the pages stay in the page cache.
+- Not built: an S3 client of our own. It would save about 3 MB of the program, and lose the library's sources of credentials.
