@@ -84,6 +84,9 @@ func (c *Cache) Close() error {
 	return nil
 }
 
+// GetMemoryCapacity returns the limit of the memory tier in bytes.
+func (c *Cache) GetMemoryCapacity() int64 { return c.memory.capacity }
+
 // GetFromMemory returns what the memory tier has of a block, for the duration of scope. It takes no lock of the cache.
 func (c *Cache) GetFromMemory(hash id.Hash, scope *blockbuffer.Scope) (blockslice.Slice, bool) {
 	if content, isFound := c.memory.get(hash); isFound && scope.Retain(content.Buffer) {

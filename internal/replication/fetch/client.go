@@ -69,6 +69,7 @@ type Client struct {
 	searches       searchQueue
 	connector      holderConnector
 	outage         outage
+	diskReadahead  diskReadahead
 }
 
 // New returns a Client, and answers the reads of other peers on config.Transport.
@@ -78,6 +79,7 @@ func New(config Config) *Client {
 		cutter:        &sliceCutter{store: config.Store},
 		searchLimiter: rate.NewLimiter(maxSearchesPerSecond, maxSearchBurst),
 		searches:      searchQueue{byTimeout: map[time.Duration]*search{}},
+		diskReadahead: diskReadahead{memoryBytes: config.Cache.GetMemoryCapacity()},
 	}
 	for class := range c.fetchLatencies {
 		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)

@@ -188,6 +188,7 @@ func (c *Client) findInMemory(request blockslice.Request, cached blockslice.Slic
 
 // startRead returns a read whose unclaimed loads the caller must run.
 func (c *Client) startRead(request blockslice.Request, scope *blockbuffer.Scope) pendingRead {
+	c.diskReadahead.recordRead(request)
 	cached, isCached := c.Cache.GetFromMemory(request.Hash, scope)
 	read, remainder, isAnswered := c.findInMemory(request, cached, isCached)
 	if read.scope = scope; isAnswered {

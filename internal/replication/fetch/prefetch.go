@@ -5,12 +5,8 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/swarm"
 )
 
-const (
-	// maxPrefetchCount is the number of blocks with unfinished loads from which prefetches are dropped.
-	maxPrefetchCount = 8192
-	// maxDiskReadaheadBytes is the distance beyond which a block on the local disk is not read into memory.
-	maxDiskReadaheadBytes = 32 << 20
-)
+// maxPrefetchCount is the number of blocks with unfinished loads from which prefetches are dropped.
+const maxPrefetchCount = 8192
 
 // prediction is a load that a reader is expected to need.
 type prediction struct {
@@ -39,7 +35,7 @@ func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) (isLo
 			for _, l := range c.loads.joinLoads(remainder) {
 				predictions = append(predictions, prediction{l, swarm.PredictNeed(distance), !l.isClaimed.Swap(true)})
 			}
-		} else if distance <= maxDiskReadaheadBytes && !c.Cache.IsInPageCache(request.Hash) {
+		} else if !c.Cache.IsInPageCache(request.Hash) && c.diskReadahead.admit(request, distance) {
 			local = append(local, claimLoads(c.loads.joinLoads(remainder))...)
 		}
 	}
