@@ -47,8 +47,12 @@ func listMappings(processID uint32, mustBeWritable bool) (inodeNumbers []uint64,
 		return nil, fmt.Errorf("process %d has no memory", processID)
 	}
 	for line := range strings.Lines(text) {
-		// The fields are the addresses, permissions, offset, device, inode number and path.
-		if fields := strings.Fields(line); len(fields) > 4 && strings.HasSuffix(fields[1], "s") && (!mustBeWritable || strings.Contains(fields[1], "w")) {
+		// The fields are the addresses, permissions, offset, device, inode number and path. Each thread adds two private mappings.
+		_, rest, _ := strings.Cut(line, " ")
+		if permissions, _, _ := strings.Cut(rest, " "); !strings.HasSuffix(permissions, "s") || mustBeWritable && !strings.Contains(permissions, "w") {
+			continue
+		}
+		if fields := strings.Fields(line); len(fields) > 4 {
 			inodeNumber, _ := strconv.ParseUint(fields[4], 10, 64)
 			inodeNumbers = append(inodeNumbers, inodeNumber)
 		}

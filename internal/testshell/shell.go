@@ -99,10 +99,12 @@ func (s Shell) newCommand(ctx context.Context, script string) *exec.Cmd {
 func (s Shell) RunScript(script string) testcluster.Result {
 	s.t.Helper()
 	var stdout, stderr strings.Builder
-	command := s.NewCommand(script)
+	startTime, command := time.Now(), s.NewCommand(script)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		require.NoError(s.t, err)
+	} else if time.Since(startTime) >= s.Timeout {
+		s.t.Logf("the script was killed at its timeout of %v", s.Timeout)
 	}
 	return testcluster.Result{ExitCode: command.ProcessState.ExitCode(), Stdout: stdout.String(), Stderr: stderr.String()}
 }
