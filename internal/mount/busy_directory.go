@@ -62,14 +62,24 @@ func (r *request) getThreadMounts() *threadMounts {
 // needsOnlyPermissions reports that the caller's system call does not return the attributes of the request's directory.
 func (r *request) needsOnlyPermissions() bool {
 	walk, isKnown := process.ReadWalk(r.Caller.Pid)
-	if !isKnown || walk.StatPath == "" {
-		return isKnown
+	if walk.IsExclusiveCreate || walk.IsRename {
+		r.fs.changeLookups.expectLookup(r.Caller.Pid)
 	}
-	if r.fs.symlinkFollowers.contains(r.Caller.Pid) || !isPathBelow(walk.StatPath, path.Join(r.fs.Directory, r.fs.inodes.GetPath(r.Inode))) {
+	return isKnown && (walk.StatPath == "" || r.leadsBelow(walk.StatPath, r.getDirectoryPath()))
+}
+
+// getDirectoryPath returns the absolute path of the request's directory.
+func (r *request) getDirectoryPath() string {
+	return path.Join(r.fs.Directory, r.fs.inodes.GetPath(r.Inode))
+}
+
+// leadsBelow reports whether the caller's walk of the absolute path text provably ends strictly below directory.
+func (r *request) leadsBelow(text, directory string) bool {
+	if r.fs.symlinkFollowers.contains(r.Caller.Pid) || !isPathBelow(text, directory) {
 		return false
 	}
 	mounts := r.getThreadMounts()
-	return mounts.isMounted && !slices.ContainsFunc(mounts.below, func(mountPoint string) bool { return strings.HasPrefix(path.Clean(walk.StatPath), mountPoint) })
+	return mounts.isMounted && !slices.ContainsFunc(mounts.below, func(mountPoint string) bool { return strings.HasPrefix(path.Clean(text), mountPoint) })
 }
 
 // isPathBelow reports whether text, unless it has a symlink, leads to something in the current tree strictly below directory.

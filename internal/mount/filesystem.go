@@ -36,6 +36,7 @@ type fileSystem struct {
 
 	threadMounts     *boundedcache.Cache[uint32, *threadMounts] // by thread ID
 	symlinkFollowers *symlinkFollowers
+	changeLookups    changeLookups
 
 	files       nodes.HandleTable[openfile.Handle]
 	pastFiles   nodes.HandleTable[pastHandle]

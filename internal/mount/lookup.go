@@ -58,6 +58,10 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	}
 	var parent tree.Node
 	child, err := r.fs.openFiles.LookupName(r, r.Inode.Identity, name, func() (child tree.Node, err error) {
+		var isAnswered bool
+		if child, parent, isAnswered = r.lookUpForChange(name); isAnswered {
+			return child, nil
+		}
 		if child, parent, err = r.FindChild(name, treefs.RecordedLookup); err == nil && !child.Exists() && r.fs.Namespace.RecallForLookup(r, parent) {
 			child, parent, err = r.FindChild(name, treefs.RecordedLookup)
 		}

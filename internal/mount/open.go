@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -88,7 +89,10 @@ func (r *request) createAndOpen(name string, flags, mode, umask uint32, out *fus
 	for {
 		intent.IsNew, intent.IsExclusive = true, flags&syscall.O_EXCL != 0
 		err := r.fs.openFiles.CreateAndOpen(r, r.getCaller(), r.getName(name), mode, umask, intent, open)
-		if errkind.Of(err) != errkind.Exists || intent.IsExclusive {
+		if errkind.Of(err) != errkind.Exists {
+			return err
+		} else if intent.IsExclusive {
+			r.fs.changeLookups.refusalTime.Store(new(time.Now()))
 			return err
 		}
 		node, err := r.findCreatedFile(name, intent)

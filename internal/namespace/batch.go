@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -74,6 +75,8 @@ type operationResult struct {
 	isSettled bool
 	// entryVersion, if not zero, is the version of the directory that was committed with Node, and has it under the operation's name.
 	entryVersion id.Version
+	// batchSize is the number of operations that were committed together.
+	batchSize int
 }
 
 // submit commits an operation on this peer, after the recalls that it needs.
@@ -148,9 +151,12 @@ func (b *directoryBatch) waitForPredecessor(ctx context.Context) error {
 // attemptBatch makes one attempt to commit operations. It builds on the version that the predecessor of b is committing.
 func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operations []*pendingOperation) (*tree.Change, error) {
 	predecessor, timer := b.predecessor, n.batchMetrics.startAttempt()
+	startSuccessor := func() {}
 	change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
-		change.WaitsForBlocks = predecessor != nil || len(operations) > 1 // Operations gather meanwhile.
 		change.Merger = n.owned.getMerger(b.directory)
+		change.IsContended = change.Merger != nil
+		// Operations gather meanwhile. Those of an owner do so during the predecessor's commit.
+		change.WaitsForBlocks = !change.IsContended && (predecessor != nil || len(operations) > 1)
 		if predecessor != nil && !predecessor.next.IsZero() {
 			change.AssumeVersion(b.directory, predecessor.next)
 		}
@@ -163,13 +169,21 @@ func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operati
 			if predecessor != nil && !predecessor.hasCommittedNext && !predecessor.next.IsZero() {
 				return tree.ErrRetry
 			}
-			n.startNextBatch(b, new(change.GetResult(b.directory).Pointer.Version))
+			next := change.GetResult(b.directory).Pointer.Version
+			startSuccessor() // A merge after a conflict commits again.
+			startSuccessor = sync.OnceFunc(func() { n.startNextBatch(b, &next) })
+			if delay := n.successorDelay.adapt(change, predecessor != nil); delay > 0 {
+				time.AfterFunc(delay, startSuccessor)
+			} else {
+				startSuccessor()
+			}
 			return nil
 		}
 		n.applyBatch(ctx, change, operations)
 		timer.startPhase(phaseStore)
 		return nil
 	})
+	startSuccessor()
 	timer.endAttempt(len(operations), err)
 	b.hasCommittedNext = err == nil && change.GetResult(b.directory).Pointer.Version == b.next
 	if err != nil {
@@ -350,7 +364,7 @@ func (p *pendingOperation) finish(result operationResult) {
 // finishCommitted replaces the drafts in the result by the committed nodes.
 func (p *pendingOperation) finishCommitted(change *tree.Change) {
 	result := p.result
-	result.isSettled = !p.needsRecall()
+	result.isSettled, result.batchSize = !p.needsRecall(), len(change.Transaction.Operations)
 	if committed := change.GetResult(result.Node.Identity); committed.Exists() {
 		result.Node = committed
 		if directory := id.Identity(p.operation.Directory); change.GetDraftedEntry(directory, string(p.operation.Name)).Identity == committed.Identity {

@@ -136,7 +136,10 @@ func (n *Namespace) callOwner(ctx context.Context, address string, timeout time.
 		return operationResult{}, err
 	}
 	n.batches.markContended(id.Identity(operation.Directory))
-	n.offerToReplace(id.Identity(operation.Directory), address, reply.StolenShare)
+	if reply.NeedsStoredRoots {
+		n.busyOwners.Set(id.Identity(operation.Directory), peerObservation{peer: address, time: time.Now()})
+	}
+	n.offerToReplace(id.Identity(operation.Directory), address, &reply)
 	if root := keptRoots[string(reply.Node.GetStoredVersion())]; root != nil {
 		reply.Node.Root = root.Encode()
 	}
@@ -196,7 +199,8 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	if time.Since(startTime) > renewalInterval { // After a long wait the directory is still contended.
 		n.observeOrigin(directory, caller.Name)
 	}
-	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory), StolenShare: n.GetStolenShare()}
+	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory), NeedsStoredRoots: result.batchSize >= largeBatchSize}
+	reply.StolenShare, reply.RingLatencyNanoseconds = n.GetStolenShare(), int64(n.claimLatencies.getMedian())
 	if result.err != nil {
 		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
 	} else {

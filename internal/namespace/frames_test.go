@@ -22,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/simnet"
 	"github.com/pumalo/pumalo/internal/testenv"
@@ -31,6 +32,9 @@ import (
 
 // The model counts the frames that end after modelWarmUp, in which the writers find an owner.
 const modelWarmUp = 1500 * time.Millisecond
+
+// modelInterval is the resolution of the model's timeline, and modelFaultDuration how long a fault of the owner lasts.
+const modelInterval, modelFaultDuration = 250 * time.Millisecond, 3 * time.Second
 
 const modelNameFormat = "shot-0420-beauty.%04d.%06d.exr"
 
@@ -42,6 +46,7 @@ var (
 	modelStutterDelay = flag.Duration("frames.stutter", 0, "the delay that each message of a changing 2% of the peers gets")
 	modelSlowShare    = flag.Float64("frames.slow", 0, "the share of the peers whose messages always get a random delay of up to 20 ms")
 	modelLinkRate     = flag.Float64("frames.mbit", 0, "the rate of each peer's link in Mbit/s, with a handshake for each connection; 0 means no limit")
+	modelOwnerFault   = flag.String("frames.fault", "", "what happens to the owner one second after the warm-up: pause, kill or starve")
 	modelEarlierCount = flag.Int("frames.earlier", 0, "the names that each writer has in the directory at the start")
 )
 
@@ -60,8 +65,10 @@ func lookUp(ctx context.Context, peer *namespace.Namespace, directory id.Identit
 // saveFrame creates a temporary file, saves it, renames it, and creates a sidecar.
 func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Identity, name string) error {
 	create := func(name string, size int) (tree.Node, error) {
-		if _, err := lookUp(ctx, peer, directory, name); err != nil {
-			return tree.Node{}, err
+		if isExclusive := size == 0; !isExclusive || !peer.IsProbablyUnused(ctx, superuser, namespace.Entry{Directory: directory, Name: name}) {
+			if _, err := lookUp(ctx, peer, directory, name); err != nil {
+				return tree.Node{}, err
+			}
 		}
 		node := newFile
 		node.Content = version.NewInlineContent(make([]byte, size))
@@ -85,10 +92,8 @@ func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Iden
 	if file, err = peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: file, Directory: directory, Content: content, Upload: upload}); err != nil {
 		return err
 	}
-	for _, renamed := range []string{name + ".tmp", name} {
-		if _, err = lookUp(ctx, peer, directory, renamed); err != nil {
-			return err
-		}
+	if _, _, err = peer.LookUpRename(ctx, directory, name+".tmp", name); err != nil {
+		return err
 	}
 	source := namespace.Entry{Directory: directory, Name: name + ".tmp", Base: namespace.GetBase(file)}
 	if _, err = peer.Rename(ctx, superuser, source, namespace.Entry{Directory: directory, Name: name}, namespace.RenameReplace); err != nil {
@@ -152,6 +157,26 @@ func countCalls(cluster *namespacetest.Cluster) map[string]uint64 {
 	return counts
 }
 
+// injectOwnerFault applies modelOwnerFault to the owner of directory.
+func injectOwnerFault(ctx context.Context, cluster *namespacetest.Cluster, directory id.Identity) {
+	if *modelOwnerFault == "" || !goroutine.Sleep(ctx, modelWarmUp+time.Second) {
+		return
+	}
+	address := cluster.Namespaces[0].Tree.Ring.GetOwner(directory)
+	owner := cluster.Peers[slices.IndexFunc(cluster.Peers, func(peer *replicationtest.Peer) bool { return peer.Endpoint.Address() == address })].Endpoint
+	switch *modelOwnerFault {
+	case "pause":
+		owner.SetDelay(modelFaultDuration)
+	case "kill":
+		owner.SetIsolated(true)
+	case "starve":
+		owner.SetDelay(60 * time.Millisecond)
+	}
+	goroutine.Sleep(ctx, modelFaultDuration)
+	owner.SetDelay(0)
+	owner.SetIsolated(false)
+}
+
 // TestFrameModel prints the rate of frames in one directory, on the fake clock and without a cost for CPU time or syncs. See
 // journal/busy-directories.md.
 func TestFrameModel(t *testing.T) {
@@ -187,9 +212,12 @@ func TestFrameModel(t *testing.T) {
 				}
 			}
 		})
+		stutter.Go(func() { injectOwnerFault(ctx, cluster, directory) })
+		frameCtx := context.WithValue(t.Context(), pointer.OutagePolicyKey{}, pointer.WaitInAnyOutage)
 		var mutex sync.Mutex
 		var frameCount int
 		var latencies []time.Duration
+		intervalCounts := make([]int, *modelDuration/modelInterval)
 		startTime, startCounts := time.Now(), countCalls(cluster)
 		for peerIndex, peer := range cluster.Namespaces {
 			if *modelWriterCount > 0 && peerIndex >= *modelWriterCount {
@@ -203,8 +231,11 @@ func TestFrameModel(t *testing.T) {
 					}
 					time.Sleep(pause)
 					frameTime := time.Now()
-					assert.NoError(t, saveFrame(t.Context(), peer, directory, fmt.Sprintf(modelNameFormat, peerIndex, *modelEarlierCount+index)))
+					assert.NoError(t, saveFrame(frameCtx, peer, directory, fmt.Sprintf(modelNameFormat, peerIndex, *modelEarlierCount+index)))
 					mutex.Lock()
+					if interval := int(time.Since(startTime) / modelInterval); interval < len(intervalCounts) {
+						intervalCounts[interval]++
+					}
 					if frameCount++; time.Since(startTime) > modelWarmUp && time.Since(startTime) <= *modelDuration {
 						latencies = append(latencies, time.Since(frameTime))
 					}
@@ -229,6 +260,7 @@ func TestFrameModel(t *testing.T) {
 			return cmp.Compare(first.Endpoint.GetTraffic().SentMessages, second.Endpoint.GetTraffic().SentMessages)
 		}).Endpoint.GetTraffic()
 		t.Logf("%s; the busiest peer sent %.1f messages and %d bytes for each", report, float64(busiest.SentMessages)/float64(frameCount), busiest.SentBytes/uint64(frameCount))
+		t.Logf("frames/s: the frames that ended in each %v: %v", modelInterval, intervalCounts)
 		t.Logf("frames/s: the sums of the batches' seconds and attempts: %v", sumCounters(t, cluster, "pumalo_directory_batch_"))
 	})
 }

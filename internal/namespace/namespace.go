@@ -72,12 +72,14 @@ type Namespace struct {
 	rules           ruleCache
 	conflictLimiter conflictLimiter
 	outage          ringOutage
-	// failedOwners has, for a directory, the last owner whose call failed, and origins the last peer that asked this
-	// one to commit an operation on it.
-	failedOwners, origins *boundedcache.Cache[id.Identity, peerObservation]
-	claims                singleflight.Group
-	nextOfferTime         atomic.Int64 // see offerToReplace, in Unix nanoseconds
-	owned                 ownedDirectories
+	// failedOwners has, for a directory, the last owner whose call failed, busyOwners the last that asked for stored roots,
+	// and origins the last peer that asked this one to commit an operation on it.
+	failedOwners, busyOwners, origins *boundedcache.Cache[id.Identity, peerObservation]
+	claims                            singleflight.Group
+	nextOfferTime                     atomic.Int64 // see offerToReplace, in Unix nanoseconds
+	successorDelay                    successorDelay
+	claimLatencies                    claimLatencies
+	owned                             ownedDirectories
 	// forwardedRequests has a key for the pointer.RequestID of each operation that this peer is batching for another.
 	forwardedRequests sync.Map
 	removedNames      *removedNameCache
@@ -98,7 +100,7 @@ func New(config Config) *Namespace {
 	if config.GetStolenShare == nil {
 		config.GetStolenShare = func() float32 { return 0 }
 	}
-	n := &Namespace{Config: config, host: config.Overlay.Self().Name, failedOwners: newPeerObservations(), origins: newPeerObservations()}
+	n := &Namespace{Config: config, host: config.Overlay.Self().Name, failedOwners: newPeerObservations(), busyOwners: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.Policy, n.ACLs = policy.New(config.Tree, config.Metrics), acl.NewSetting(config.Tree.Ring, config.ACLMarkerPath)
 	n.removedNames, n.deletedHolders = newRemovedNameCache(), newDeletedHolderCache()

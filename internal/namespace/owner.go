@@ -31,10 +31,6 @@ const (
 	maxBatchStall = 3 * time.Second
 	// avoidancePeriod is how long an origin commits by itself after a call of the owner has failed.
 	avoidancePeriod = 2 * time.Second
-	// An origin offers, once in offerInterval, to replace an owner that loses minStolenShare of its CPU time to a hypervisor,
-	// and stolenShareFactor times what the origin does.
-	minStolenShare, stolenShareFactor = 0.35, 4
-	offerInterval                     = time.Second
 )
 
 var getContentionMethod = &rpc.Method{ID: 402, Name: "namespace.GetContention", Callers: rpc.RolePeer, MaxRequestSize: 64, Inline: true}
@@ -109,20 +105,6 @@ func (n *Namespace) ChooseNominee(directory id.Identity) string {
 	return nominee.Address
 }
 
-// offerToReplace follows a reply of the owner at address. The leader takes the first offer for an owner that is not new.
-func (n *Namespace) offerToReplace(directory id.Identity, address string, ownersStolenShare float32) {
-	if ownersStolenShare < minStolenShare || ownersStolenShare < stolenShareFactor*n.GetStolenShare() || n.Overlay.IsLeaf() || n.GetLoad() > 1 {
-		return
-	}
-	if now, dueTime := time.Now(), n.nextOfferTime.Load(); now.UnixNano() >= dueTime && n.nextOfferTime.CompareAndSwap(dueTime, now.Add(offerInterval).UnixNano()) {
-		go func() {
-			ctx, cancel := context.WithTimeout(n.lifetime, forwardTimeout)
-			defer cancel()
-			_, _ = n.Tree.Ring.ClaimDirectory(ctx, pointer.DirectoryClaim{Directory: directory, Load: n.GetLoad(), SlowerOwner: address})
-		}()
-	}
-}
-
 // observeOrigin is called for each operation that this peer commits as the owner. It marks directory as contended if its last two
 // came from different peers, and renews the claim while it is.
 func (n *Namespace) observeOrigin(directory id.Identity, origin string) {
@@ -143,13 +125,10 @@ func (n *Namespace) observeOrigin(directory id.Identity, origin string) {
 
 // renewClaim returns once this peer has no operation on directory, and that is not contended or has another owner.
 func (n *Namespace) renewClaim(directory id.Identity) {
+	n.claimLatencies.reset()
 	for isRunning := true; isRunning; {
 		claim := pointer.DirectoryClaim{Directory: directory, IsRenewal: true, IsSlow: n.batches.getOldestAge(directory) > slowOperationAge}
-		go func() { // A leader that is slow to answer does not make this peer look silent.
-			ctx, cancel := context.WithTimeout(n.lifetime, forwardTimeout)
-			defer cancel()
-			_, _ = n.Tree.Ring.ClaimDirectory(ctx, claim)
-		}()
+		go func() { n.claimLatencies.record(n.measureClaim(claim)) }() // A leader that is slow to answer does not make this peer look silent.
 		isRunning = goroutine.Sleep(n.lifetime, renewalInterval) &&
 			(n.batches.getOldestAge(directory) > 0 || n.batches.isContended(directory) && !n.hasOtherOwner(directory))
 	}

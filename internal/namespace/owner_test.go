@@ -100,6 +100,11 @@ func (d *busyDirectory) createOnEach(t *testing.T, peers []*namespace.Namespace,
 	writers.Wait()
 }
 
+// requestStoredRoots gives the owner a large batch, upon which origin stores the roots of its operations.
+func (d *busyDirectory) requestStoredRoots(t *testing.T, origin *namespace.Namespace) {
+	d.createOnEach(t, slices.Repeat([]*namespace.Namespace{origin}, 40), "batch")
+}
+
 func (d *busyDirectory) createAndSave(t *testing.T, peer *namespace.Namespace, name string) tree.Node {
 	file, err := peer.Create(t.Context(), superuser, d.getEntry(name), newFile)
 	require.NoError(t, err)
@@ -180,6 +185,24 @@ func TestOriginOnAQuietHostReplacesAnOwnerOnAContendedOne(t *testing.T) {
 	})
 }
 
+func TestOriginReplacesAnOwnerOnlyIfItsOwnCallsOfTheLeaderAreFaster(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
+		for _, peer := range cluster.Peers {
+			peer.Endpoint.SetDelay(20 * time.Millisecond)
+		}
+		createForTwoSeconds := func() {
+			for startTime := time.Now(); time.Since(startTime) < 2*time.Second; {
+				d.createOnEach(t, d.origins[:5], time.Now().Format(time.StampMicro))
+			}
+		}
+		createForTwoSeconds()
+		require.Equal(t, d.owner.Transport.Address(), getOwner(t, d.origins[0], d.identity), "all peers are alike")
+		cluster.Peers[slices.Index(cluster.Namespaces, d.origins[2])].Endpoint.SetDelay(0)
+		createForTwoSeconds()
+		require.Equal(t, d.origins[2].Transport.Address(), getOwner(t, d.origins[0], d.identity))
+	})
+}
+
 func TestLastWriterCommitsByItself(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		for index := range 60 {
@@ -222,6 +245,7 @@ func TestArrivingPeerGoesToTheOwnerWithoutCompeting(t *testing.T) {
 func TestOwnerCommitsTheRootThatItsOriginStored(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
 		origin, source := d.origins[0], d.getEntry("frame.tmp")
+		d.requestStoredRoots(t, origin)
 		source.Base = namespace.GetBase(d.createAndSave(t, origin, source.Name))
 		_, err := origin.Rename(t.Context(), superuser, source, d.getEntry("frame"), namespace.RenameReplace)
 		require.NoError(t, err)
@@ -240,6 +264,39 @@ func TestOwnerCommitsTheRootThatItsOriginStored(t *testing.T) {
 	})
 }
 
+func TestOwnerOfSmallBatchesStoresTheRootsItself(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
+		file, err := d.origins[0].Create(t.Context(), superuser, d.getEntry("frame.tmp"), newFile)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, countCopies(cluster, file.Pointer.Version), 3)
+		require.True(t, file.Root.ChangeTime.Equal(resolveNode(t, d.origins[1], "frames").Root.ModifyTime), "one peer drafted both")
+	})
+}
+
+func TestRenameLooksUpBothNamesInOneRead(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
+		origin, readCount := d.origins[0], 0
+		readParts := origin.Tree.ReadParts
+		origin.Tree.ReadParts = func(ctx context.Context, identities []id.Identity, parts []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error) {
+			readCount++
+			return readParts(ctx, identities, parts)
+		}
+		resolveNode(t, origin, "frames")
+		file := d.createAndSave(t, origin, "frame.tmp")
+		readCount = 0
+		source, target, err := origin.LookUpRename(t.Context(), d.identity, "frame.tmp", "frame")
+		require.NoError(t, err)
+		require.Equal(t, []any{file.Pointer.Version, false, 1}, []any{source.Node.Pointer.Version, target.Node.Exists(), readCount})
+
+		file = d.createAndSave(t, d.origins[1], "frame")
+		_, err = d.origins[1].Unlink(t.Context(), superuser, d.getEntry("frame.tmp"))
+		require.NoError(t, err)
+		source, target, err = origin.LookUpRename(t.Context(), d.identity, "frame.tmp", "frame")
+		require.NoError(t, err)
+		require.Equal(t, []any{false, file.Pointer.Version}, []any{source.Node.Exists(), target.Node.Pointer.Version})
+	})
+}
+
 func TestOwnerRefreshesAHintThatTheBaseContradicts(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, _ *namespacetest.Cluster, d *busyDirectory) {
 		source := d.getEntry("frame.tmp")
@@ -253,6 +310,7 @@ func TestOwnerRefreshesAHintThatTheBaseContradicts(t *testing.T) {
 func TestWrongPredictionChangesNoResult(t *testing.T) {
 	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
 		origin, other, source := d.origins[0], d.origins[1], d.getEntry("frame.tmp")
+		d.requestStoredRoots(t, origin)
 		first := d.createAndSave(t, origin, source.Name)
 		resolveNode(t, origin, "frames/frame.tmp")
 		second, err := other.Save(t.Context(), superuser, namespace.SaveRequest{Replaces: first, Content: version.NewInlineContent([]byte("second"))})

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -16,6 +17,19 @@ import (
 // and sends the files that it has assumed. The owner drafts and checks the operation again: to it, the assumed files are
 // hints that the commit confirms, and it uses a stored root only if its own draft has that hash. A wrong prediction
 // therefore costs only time. See journal/busy-directories.md.
+
+// largeBatchSize is the number of operations from which an owner asks for stored roots. In a smaller batch it stores them in the
+// same requests as the directory's root, which saves each origin a round of stores. See journal/frame-steps.md.
+const largeBatchSize = 8
+
+// errRootsNotNeeded ends a prediction after its known nodes are set.
+var errRootsNotNeeded = errors.New("the owner stores the roots")
+
+// needsStoredRoots reports whether an owner of directory has recently had large batches.
+func (n *Namespace) needsStoredRoots(directory id.Identity) bool {
+	busy, isKnown := n.busyOwners.GetIfPresent(directory)
+	return isKnown && time.Since(busy.time) < contentionPeriod
+}
 
 // addPrediction sets the known nodes and stored roots of operation, as far as it can. Unless upload is nil, it has those
 // roots and is durable, and the caller closes it.
@@ -32,6 +46,9 @@ func (n *Namespace) addPrediction(ctx context.Context, operation *namespacepb.Op
 			}
 			return location, err
 		})
+		if !n.needsStoredRoots(id.Identity(operation.Directory)) {
+			return errRootsNotNeeded
+		}
 		return err
 	})
 	if upload == nil {

@@ -52,6 +52,7 @@ func (n *Namespace) UpdateContent(ctx context.Context, credentials *Credentials,
 			return err
 		}
 		change.SetDirectory(update.Directory)
+		change.drafts.IsContended = previous.Root.Content.Size == 0 && n.IsContended(update.Directory)
 		change.RequireUpload(update.Upload)
 		change.RequireSource(update.SourceIndex)
 		if update.RequestID != (pointer.RequestID{}) {

@@ -167,11 +167,11 @@ func (p *peer) start(ctx context.Context) error {
 func (p *peer) getClusterID() uint64 { return binary.BigEndian.Uint64(p.credentials.GetAuthorityKey()) }
 
 // newTicket returns none while the ring leader may be of a release without receipts.
-func (p *peer) newTicket() receipt.Ticket {
+func (p *peer) newTicket(isDirectoryBatch bool) receipt.Ticket {
 	if p.credentials.GetFormatLevel() < enrollment.FormatLevelPatches {
 		return receipt.Ticket{}
 	}
-	return p.ring.NewTicket()
+	return p.ring.NewTicket(isDirectoryBatch)
 }
 
 func (p *peer) openStorage(memoryCacheBytes int64) (err error) {

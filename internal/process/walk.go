@@ -26,34 +26,70 @@ var attributeCalls = []int{unix.SYS_NEWFSTATAT, unix.SYS_STATX}
 type Walk struct {
 	// StatPath is the absolute path whose attributes the call returns, as written. It is empty if the call returns none.
 	StatPath string
+	// IsExclusiveCreate reports an open with O_CREAT and O_EXCL.
+	IsExclusiveCreate, IsRename bool
 }
 
 // ReadWalk describes the system call in which the thread waits, and reports false unless that takes a path and is known. It
 // runs for each step of a path through a busy directory, so it does not wait for a thread that is still running. It can block
 // like ReadOrigin.
 func ReadWalk(threadID uint32) (walk Walk, isKnown bool) {
+	number, arguments, isKnown := readPathArguments(threadID)
+	if !isKnown {
+		return Walk{}, false
+	} else if !slices.Contains(attributeCalls, number) {
+		return describeChange(number, arguments), true
+	}
+	walk.StatPath = readAbsolutePath(threadID, pathArguments[number][0], arguments)
+	return walk, walk.StatPath != ""
+}
+
+// ReadChangedPaths is ReadWalk for an exclusive create or a rename, and also returns its absolute paths, as written. Each is empty
+// if it is unknown.
+func ReadChangedPaths(threadID uint32) (walk Walk, paths []string) {
+	number, arguments, isKnown := readPathArguments(threadID)
+	if walk = describeChange(number, arguments); !isKnown || walk == (Walk{}) {
+		return Walk{}, nil
+	}
+	for _, indexes := range pathArguments[number] {
+		paths = append(paths, readAbsolutePath(threadID, indexes, arguments))
+	}
+	return walk, paths
+}
+
+func describeChange(number int, arguments [stackPointerIndex]uint64) Walk {
+	const exclusiveFlags = unix.O_CREAT | unix.O_EXCL
+	index, isOpening := openFlagArguments[number]
+	return Walk{IsExclusiveCreate: isOpening && arguments[index]&(exclusiveFlags|unix.O_PATH) == exclusiveFlags, IsRename: slices.Contains(renameCalls, number)}
+}
+
+// readPathArguments reports false unless the thread waits in a call of pathArguments.
+func readPathArguments(threadID uint32) (number int, arguments [stackPointerIndex]uint64, isKnown bool) {
 	var buffer [256]byte
 	fields := strings.Fields(readBlockedCall(threadID, buffer[:]))
 	if len(fields) <= stackPointerIndex {
-		return Walk{}, false
+		return 0, arguments, false
 	}
 	var values [stackPointerIndex + 1]uint64
 	for index := range values {
 		values[index], _ = strconv.ParseUint(fields[index], 0, 64) // The number is -1 outside a system call, and no path call has 0.
 	}
-	number, arguments := int(values[0]), values[1:]
+	number, arguments = int(values[0]), [stackPointerIndex]uint64(values[1:])
 	// A 32-bit program has other numbers, and a worker of io_uring shows the registers of its creator without a stack.
-	if pathArguments[number] == nil || values[stackPointerIndex] <= math.MaxUint32 {
-		return Walk{}, false
-	} else if !slices.Contains(attributeCalls, number) {
-		return Walk{}, true
+	return number, arguments, pathArguments[number] != nil && values[stackPointerIndex] > math.MaxUint32
+}
+
+// readAbsolutePath returns the empty string if the path is unknown.
+func readAbsolutePath(threadID uint32, indexes pathIndexes, arguments [stackPointerIndex]uint64) string {
+	text := readPathText(threadID, uintptr(arguments[indexes.path]))
+	if text == "" || text[0] == '/' {
+		return text
 	}
-	indexes := pathArguments[number][0]
-	if walk.StatPath = readPathText(threadID, uintptr(arguments[indexes.path])); walk.StatPath == "" || walk.StatPath[0] == '/' {
-		return walk, walk.StatPath != ""
+	start, err := os.Readlink(getPath(threadID, indexes.getStartName(arguments[:])))
+	if err != nil {
+		return ""
 	}
-	start, err := os.Readlink(getPath(threadID, indexes.getStartName(arguments)))
-	return Walk{StatPath: strings.TrimSuffix(start, "/") + "/" + walk.StatPath}, err == nil
+	return strings.TrimSuffix(start, "/") + "/" + text
 }
 
 func readBlockedCall(threadID uint32, buffer []byte) string {

@@ -43,15 +43,16 @@ type Change struct {
 	WaitsForBlocks bool
 	// Merger, if not nil, shortens the log of its directory in the background, so that the change stores only that directory's root.
 	Merger *LogMerger
+	// IsContended reports a change of a directory with many writers, or of a file in one. Its roots go to fast holders.
+	IsContended bool
 
-	snapshot     *Snapshot
-	drafts       map[id.Identity]*draft
-	order        []*draft
-	upload       storage.Upload   // the blocks that the change itself stores
-	uploads      []storage.Upload // every upload that must be durable before the commit
-	guards       map[string]Guard // by record key
-	isSteered    bool             // see steerRoot
-	isPrediction bool             // of StoreRoots
+	snapshot  *Snapshot
+	drafts    map[id.Identity]*draft
+	order     []*draft
+	upload    storage.Upload   // the blocks that the change itself stores
+	uploads   []storage.Upload // every upload that must be durable before the commit
+	guards    map[string]Guard // by record key
+	isSteered bool             // see steerRoot
 	// sendTime is when the root of a steered save is sent to its holders. It is zero once the save has been measured.
 	sendTime time.Time
 	// storedRoots has what UseStoredRoot was given.
@@ -334,7 +335,7 @@ func (c *Change) uncorkUpload() {
 		return
 	}
 	if !c.WaitsForBlocks && !awaitsOtherBlocks {
-		ticket = c.snapshot.tree.NewTicket()
+		ticket = c.snapshot.tree.NewTicket(len(c.Transaction.Operations) > 1)
 	}
 	if copies := c.upload.Uncork(ticket); copies != 0 {
 		c.Transaction.UnsyncedBlocks = &pointer.UnsyncedBlocks{Ticket: ticket, Copies: copies, Wait: c.upload.Wait}

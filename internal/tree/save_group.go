@@ -95,8 +95,7 @@ func (c *Change) steerRoot(drafted *draft) {
 	t, root := c.snapshot.tree, drafted.root
 	isOverwrite := len(c.order) == 1 && drafted.base.Exists() && root.Kind == version.KindFile &&
 		drafted.base.Root.Content.Size > 0 && root.ContentSequence == root.Sequence
-	isContended := c.isPrediction || c.Merger != nil
-	if t.AllowsNonces != nil && t.AllowsNonces() && (isContended || isOverwrite && t.saveGroups.recordOverwrite()) {
+	if t.AllowsNonces != nil && t.AllowsNonces() && (c.IsContended || isOverwrite && t.saveGroups.recordOverwrite()) {
 		root.Nonce = 1
 		root.Nonce = t.Blocks.FindNonce(root.Encode())
 		if isOverwrite { // The drafts of a large batch are stored in parallel.

@@ -21,7 +21,7 @@ type StoredRoot struct {
 // upload, which is nil if there is no root.
 func (t *Tree) StoreRoots(ctx context.Context, build func(*Change) error) (roots []StoredRoot, upload storage.Upload, err error) {
 	change := t.newChange()
-	change.isPrediction = true
+	change.IsContended = true
 	err = build(change)
 	for _, drafted := range change.order {
 		if err == nil && drafted.root != nil && len(drafted.entries) == 0 && (!drafted.base.Exists() || !drafted.root.Content.HasDataInRoot()) {

@@ -48,7 +48,8 @@ type Config struct {
 	// PrefetchNames, unless it is nil, requests the leases that lookups of directories need. It does not wait.
 	PrefetchNames func(directories []id.Identity)
 	// NewTicket returns a ticket under which holders may confirm a transaction's blocks to the ring leader, or zero. Nil means zero.
-	NewTicket func() receipt.Ticket
+	// isDirectoryBatch reports a transaction with the operations of several peers.
+	NewTicket func(isDirectoryBatch bool) receipt.Ticket
 	// RecordsFileParents reports whether every peer keeps the ParentDirectory of a file up to date. Nil means true.
 	RecordsFileParents func() bool
 	// RecordsLinks reports whether every peer reads and maintains the Links and Origin of a file. Nil means true.
@@ -123,7 +124,7 @@ func New(config Config) *Tree {
 		config.NeedsLease = func(id.Identity) bool { return false }
 	}
 	if config.NewTicket == nil {
-		config.NewTicket = func() receipt.Ticket { return receipt.Ticket{} }
+		config.NewTicket = func(bool) receipt.Ticket { return receipt.Ticket{} }
 	}
 	if config.RecordsFileParents == nil {
 		config.RecordsFileParents = func() bool { return true }

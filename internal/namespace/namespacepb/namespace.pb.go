@@ -544,16 +544,18 @@ func (x *Base) GetContentSequence() uint64 {
 
 // OperationReply reports a settled operation. An RPC error instead means that it may be unsettled.
 type OperationReply struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ErrorKind        uint32                 `protobuf:"varint,1,opt,name=error_kind,json=errorKind,proto3" json:"error_kind,omitempty"`
-	ErrorText        string                 `protobuf:"bytes,2,opt,name=error_text,json=errorText,proto3" json:"error_text,omitempty"`
-	Node             *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	Target           *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
-	IsContended      bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`               // the owner recently served more than one peer for this directory; for origins of earlier releases
-	DirectoryVersion []byte                 `protobuf:"bytes,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"` // if not empty, it was committed with node, and has that under the operation's name
-	StolenShare      float32                `protobuf:"fixed32,8,opt,name=stolen_share,json=stolenShare,proto3" json:"stolen_share,omitempty"`              // of the owner's machine
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	ErrorKind              uint32                 `protobuf:"varint,1,opt,name=error_kind,json=errorKind,proto3" json:"error_kind,omitempty"`
+	ErrorText              string                 `protobuf:"bytes,2,opt,name=error_text,json=errorText,proto3" json:"error_text,omitempty"`
+	Node                   *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Target                 *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
+	IsContended            bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`                                     // the owner recently served more than one peer for this directory; for origins of earlier releases
+	DirectoryVersion       []byte                 `protobuf:"bytes,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`                       // if not empty, it was committed with node, and has that under the operation's name
+	StolenShare            float32                `protobuf:"fixed32,8,opt,name=stolen_share,json=stolenShare,proto3" json:"stolen_share,omitempty"`                                    // of the owner's machine
+	NeedsStoredRoots       bool                   `protobuf:"varint,9,opt,name=needs_stored_roots,json=needsStoredRoots,proto3" json:"needs_stored_roots,omitempty"`                    // the owner's batches are large, so it would be slow to store the files' roots itself
+	RingLatencyNanoseconds int64                  `protobuf:"varint,10,opt,name=ring_latency_nanoseconds,json=ringLatencyNanoseconds,proto3" json:"ring_latency_nanoseconds,omitempty"` // of the owner's recent claims
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *OperationReply) Reset() {
@@ -631,6 +633,20 @@ func (x *OperationReply) GetDirectoryVersion() []byte {
 func (x *OperationReply) GetStolenShare() float32 {
 	if x != nil {
 		return x.StolenShare
+	}
+	return 0
+}
+
+func (x *OperationReply) GetNeedsStoredRoots() bool {
+	if x != nil {
+		return x.NeedsStoredRoots
+	}
+	return false
+}
+
+func (x *OperationReply) GetRingLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.RingLatencyNanoseconds
 	}
 	return 0
 }
@@ -973,7 +989,7 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x10StoreBlocksReply\"M\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
-	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xa3\x02\n" +
+	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\x8b\x03\n" +
 	"\x0eOperationReply\x12\x1d\n" +
 	"\n" +
 	"error_kind\x18\x01 \x01(\rR\terrorKind\x12\x1d\n" +
@@ -983,7 +999,10 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
 	"\fis_contended\x18\x05 \x01(\bR\visContended\x12+\n" +
 	"\x11directory_version\x18\a \x01(\fR\x10directoryVersion\x12!\n" +
-	"\fstolen_share\x18\b \x01(\x02R\vstolenShareJ\x04\b\x06\x10\a\"\x85\x01\n" +
+	"\fstolen_share\x18\b \x01(\x02R\vstolenShare\x12,\n" +
+	"\x12needs_stored_roots\x18\t \x01(\bR\x10needsStoredRoots\x128\n" +
+	"\x18ring_latency_nanoseconds\x18\n" +
+	" \x01(\x03R\x16ringLatencyNanosecondsJ\x04\b\x06\x10\a\"\x85\x01\n" +
 	"\x11ContentionRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12'\n" +
 	"\x0frequest_session\x18\x02 \x01(\fR\x0erequestSession\x12)\n" +

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // This file steers the roots of frequent saves to one set of members at a time, so that they share requests, syncs and open
@@ -55,6 +56,8 @@ type steering struct {
 	cost       int           // of the blocks since chooseTime
 	maxLatency time.Duration // above which the set is left
 	latencies  map[*peers.Peer]storeLatency
+	// hasLargeBlock reports one since chooseTime. That is the root of a busy directory, for which hundreds of writers wait.
+	hasLargeBlock bool
 }
 
 // storeLatency is the smoothed duration of a peer's stores of up to maxSteeredBlockSize.
@@ -111,6 +114,7 @@ func (uploader *Uploader) getSteeredBuckets(size int) (isAccepted []bool, bucket
 	s, now := &uploader.steering, uploader.Peers.GetUptime()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.hasLargeBlock = s.hasLargeBlock || size > smallBlockLimit
 	uploader.updateSetLocked(now)
 	if s.set == nil {
 		return nil, 0
@@ -191,10 +195,25 @@ func (uploader *Uploader) chooseSetLocked(now time.Duration) {
 	if len(sets) == 0 {
 		return
 	}
+	if s.hasLargeBlock {
+		sets, s.hasLargeBlock = s.preferMeasuredLocked(sets), false
+	}
 	s.set, s.isAccepted = sets[rand.N(len(sets))], make([]bool, uploader.Layout.Count)
 	for _, b := range s.set.buckets {
 		s.isAccepted[b] = true
 	}
+}
+
+// preferMeasuredLocked returns those of sets whose members have all been measured. With n of them it returns all once in n+1
+// calls, so their number grows. An unknown set costs handshakes, and may have a slow member (journal/frame-steps.md).
+func (s *steering) preferMeasuredLocked(sets []*memberSet) []*memberSet {
+	measured := sliceutil.Filter(sets, func(set *memberSet) bool {
+		return !slices.ContainsFunc(set.locations, func(member locator.Location) bool { return s.latencies[member.Peer].mean == 0 })
+	})
+	if rand.N(len(measured)+1) == 0 {
+		return sets
+	}
+	return measured
 }
 
 // listFastSetsLocked returns the large enough sets of exactly three members, none of them slow. With requiresSelf they include this peer.

@@ -63,6 +63,7 @@ func (t *Table) Claim(directory id.Identity, claim *ringpb.DirectoryClaim) strin
 	case address == current.address && claim.IsRenewal:
 		current.expiry, current.isSlow = now.Add(pointer.OwnerTimeout), claim.IsSlow
 	case claim.SlowerOwner == current.address && now.Sub(current.startTime) >= max(minTenure, current.gracePeriod):
+		current.isSlow = true // The cause may be the directory's load, which would slow the successor too.
 		current.start(address, now)
 	case !claim.IsRenewal:
 		if address != current.address && (claim.Load < current.candidate.load || address == current.candidate.address || now.Sub(current.candidate.time) > pointer.OwnerTimeout) {

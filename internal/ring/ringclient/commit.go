@@ -68,15 +68,15 @@ func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, bloc
 		return pointer.Commit{}, err
 	}
 	// ringpb.MethodCommitAfterReceipts has no bulk form.
-	if blocks != nil && (pending.transaction.SizeVT() > targetBatchSize || pending.priority != nil || !c.commits.tryActivate()) {
+	if blocks != nil && (pending.transaction.SizeVT() > targetBatchSize || pending.priority != nil || !pending.isDirectoryBatch() && !c.commits.tryActivate()) {
 		if err := blocks.Wait(ctx); err != nil {
 			return pointer.Commit{}, err
 		}
 		blocks = nil
 	}
 	// Other batches may be waiting at the leader for one with a priority.
-	if pending.priority != nil || blocks == nil && pending.isDirectoryBatch() {
-		c.sendBatch(ctx, []*pendingCommit{pending}, nil)
+	if pending.priority != nil || pending.isDirectoryBatch() {
+		c.sendBatch(ctx, []*pendingCommit{pending}, blocks)
 		return pending.commit, pending.err
 	}
 	if blocks != nil || !c.commits.enqueueIfBusy(pending) {

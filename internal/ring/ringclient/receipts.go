@@ -11,12 +11,13 @@ import (
 )
 
 // NewTicket returns a ticket for a transaction whose blocks are about to be stored. It is zero unless the client and the leader
-// are idle, because a busy client gains more by sharing requests, and receipts multiply the leader's messages.
-func (c *Client) NewTicket() (ticket receipt.Ticket) {
+// are idle, because a busy client gains more by sharing requests, and receipts multiply the leader's messages. A directory's batch
+// shares no request, and its receipts serve many writers.
+func (c *Client) NewTicket(isDirectoryBatch bool) (ticket receipt.Ticket) {
 	c.commits.mutex.Lock()
 	isIdle := c.commits.activeCount == 0 && c.commits.requestInterval.Load() == 0 && !c.relays.HasManyClients()
 	c.commits.mutex.Unlock()
-	if target := c.discovery.getTrustedLeader(); isIdle && target != nil {
+	if target := c.discovery.getTrustedLeader(); (isIdle || isDirectoryBatch) && target != nil {
 		rand.Read(ticket.ID[:])
 		ticket.LeaderAddress = target.address
 	}
