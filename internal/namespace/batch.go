@@ -75,6 +75,8 @@ type operationResult struct {
 	isSettled bool
 	// entryVersion, if not zero, is the version of the directory that was committed with Node, and has it under the operation's name.
 	entryVersion id.Version
+	// settledIndex, if not zero, is where another attempt has committed the operation. Outcome is then still to be read.
+	settledIndex id.CommitIndex
 	// batchSize is the number of operations that were committed together.
 	batchSize int
 }
@@ -83,6 +85,12 @@ type operationResult struct {
 func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operationResult {
 	for {
 		result := n.enqueue(ctx, new(pending))
+		if result.settledIndex != 0 { // A new owner gets a whole batch again, and the directory must not wait for these reads.
+			if result.Outcome, result.err = n.recoverOutcome(ctx, pending.operation, result.settledIndex); result.err != nil {
+				result.err = errkind.OutcomeUnknown.Errorf("the operation committed at index %d, but its result cannot be read: %w", result.settledIndex, result.err)
+			}
+			return result
+		}
 		var isRecalled bool
 		if isRecalled, result.err = n.recallIfDelegated(ctx, result.err); !isRecalled {
 			return result
@@ -232,7 +240,7 @@ func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, bat
 			continue
 		}
 		if duplicate, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
-			batch = n.finishDuplicates(ctx, batch, duplicate)
+			batch = finishDuplicates(batch, duplicate)
 			continue
 		}
 		if errors.Is(err, filelock.ErrSessionLost) {
@@ -268,8 +276,9 @@ func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, bat
 
 func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
 	if len(batch) > 1 {
-		// A batch that stored all its roots again after each conflict would lose to every single direct writer.
-		if !slices.ContainsFunc(batch, (*pendingOperation).preventsMerge) {
+		// A batch that stored all its roots again after each conflict would lose to every single direct writer. An owner
+		// has none, and a new one would compare its outdated version with the current one leaf by leaf.
+		if !change.IsContended && !slices.ContainsFunc(batch, (*pendingOperation).preventsMerge) {
 			change.AllowMerges()
 		}
 		n.preloadTargets(ctx, change, batch)

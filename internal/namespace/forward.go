@@ -254,20 +254,18 @@ func decodeNode(encoded *namespacepb.Node) (node tree.Node, err error) {
 }
 
 // finishDuplicates finishes the operations that another attempt settled, and returns the others.
-func (n *Namespace) finishDuplicates(ctx context.Context, batch []*pendingOperation, duplicate *pointer.DuplicateError) []*pendingOperation {
+func finishDuplicates(batch []*pendingOperation, duplicate *pointer.DuplicateError) []*pendingOperation {
 	return slices.DeleteFunc(batch, func(pending *pendingOperation) bool {
 		requestID, hasID := getRequestID(pending.operation)
 		settlement, isSettled := duplicate.Settlements[requestID]
 		if !hasID || !isSettled {
 			return false
 		}
-		result := operationResult{isSettled: true}
 		if settlement.Outcome != errkind.None {
-			result.err = settlement.Outcome
-		} else if result.Outcome, result.err = n.recoverOutcome(ctx, pending.operation, settlement.Commit.Index); result.err != nil {
-			result.err = errkind.OutcomeUnknown.Errorf("the operation committed at index %d, but its result cannot be read: %w", settlement.Commit.Index, result.err)
+			pending.finish(operationResult{isSettled: true, err: settlement.Outcome})
+		} else {
+			pending.finish(operationResult{isSettled: true, settledIndex: settlement.Commit.Index})
 		}
-		pending.finish(result)
 		return true
 	})
 }

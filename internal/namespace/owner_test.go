@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/simnet"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -25,6 +26,7 @@ import (
 type observedRing struct {
 	pointer.Ring
 	commitCount, failureCount, delay atomic.Int64
+	afterCommit                      atomic.Pointer[func(*pointer.Transaction)]
 }
 
 func (r *observedRing) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
@@ -36,6 +38,8 @@ func (r *observedRing) Commit(ctx context.Context, transaction *pointer.Transact
 	commit, err := r.Ring.Commit(ctx, transaction)
 	if err != nil {
 		r.failureCount.Add(1)
+	} else if afterCommit := r.afterCommit.Load(); afterCommit != nil {
+		(*afterCommit)(transaction)
 	}
 	return commit, err
 }
@@ -158,6 +162,27 @@ func TestLeastLoadedOriginReplacesASilentOwner(t *testing.T) {
 		d.createOnEach(t, slices.Repeat(d.origins[:5], 8), "late")
 		require.Less(t, time.Since(startTime), 3*time.Second, "on the fake clock, with waits for the former owner's leases and blocks")
 		require.Equal(t, d.origins[3].Transport.Address(), getOwner(t, d.origins[0], d.identity))
+	})
+}
+
+// The origins have versions from before most leaves existed, and the ring has settled their operations without a reply.
+func TestSuccessorOfASilentOwnerAnswersWithinASecond(t *testing.T) {
+	runInBusyDirectory(t, func(t *testing.T, cluster *namespacetest.Cluster, d *busyDirectory) {
+		for _, origin := range d.origins {
+			resolveNode(t, origin, "frames")
+		}
+		addEarlierNames(t, d.owner, d.identity, 300, 120)
+		cluster.Network.SetConditions(simnet.Conditions{MinimumDelay: 1500 * time.Microsecond, MaximumDelay: 2500 * time.Microsecond})
+		d.createOnEach(t, d.origins[:5], "first")
+		d.ownerRing.afterCommit.Store(new(func(transaction *pointer.Transaction) {
+			if len(transaction.Operations) > 20 {
+				cluster.Peers[slices.Index(cluster.Namespaces, d.owner)].Endpoint.SetIsolated(true)
+			}
+		}))
+		startTime := time.Now()
+		d.createOnEach(t, slices.Repeat(d.origins[:5], 40), "late")
+		require.Less(t, time.Since(startTime), time.Second, "on the fake clock")
+		require.NotEqual(t, d.owner.Transport.Address(), getOwner(t, d.origins[0], d.identity))
 	})
 }
 
