@@ -17,7 +17,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,boundedcache,errkind,goroutine,health,id,lazyregexp,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockbuffer,blockcache,blockslice,blockstore,boundedcache,encryption,errkind,goroutine,health,id,lazyregexp,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,spinmutex,taskstats,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -28,6 +28,7 @@ linters:
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/blockslice
+            - github.com/pumalo/pumalo/internal/encryption
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
@@ -66,6 +67,7 @@ linters:
             - github.com/pumalo/pumalo/internal/blockbuffer
             - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/blockstore
+            - github.com/pumalo/pumalo/internal/encryption
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
@@ -92,6 +94,7 @@ linters:
             - github.com/pumalo/pumalo/internal/archive
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/blockstore
+            - github.com/pumalo/pumalo/internal/encryption
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
@@ -278,6 +281,7 @@ linters:
             - github.com/pumalo/pumalo/internal/keeper/journal
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/encryption
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
@@ -300,6 +304,7 @@ linters:
             - github.com/pumalo/pumalo/internal/keeper
             - github.com/pumalo/pumalo/internal/activity
             - github.com/pumalo/pumalo/internal/taskstats
+            - github.com/pumalo/pumalo/internal/encryption
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine

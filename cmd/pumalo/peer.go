@@ -13,7 +13,7 @@ func init() { registerCommand(groupCluster, newPeerCommand) }
 
 func newPeerCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "peer", Short: "Run, reload or drain this workstation's peer, or accept the loss of others", Example: "  pumalo peer drain"}
-	command.AddCommand(newRunCommand(env, rpc.RolePeer), newReloadCommand(env), newCheckReloadCommand(env), newAcceptLossCommand(env),
+	command.AddCommand(newRunCommand(env, rpc.RolePeer), newReloadCommand(env), newCheckReloadCommand(env), newAcceptLossCommand(env), newDecryptLogCommand(env),
 		newBlockMountPointCommand(), newPeerUnmountCommand(), &cobra.Command{
 			Use:   "drain",
 			Short: "Move this peer's blocks to other peers",

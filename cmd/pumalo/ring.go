@@ -26,7 +26,7 @@ In a local cluster, pass --config DIR/ring1/node.toml.`,
 		Example: "  pumalo ring status\n  pumalo ring token > peer.token",
 	}
 	command.AddCommand(newRunCommand(env, rpc.RoleRing), newRingStatusCommand(env), newRingRemoveCommand(env), newRingRetentionCommand(env), newRingACLCommand(env),
-		newRingTokenCommand(env), newRingNodesCommand(env), newRingRevokeCommand(env),
+		newRingEncryptionCommand(env), newRingTokenCommand(env), newRingNodesCommand(env), newRingRevokeCommand(env),
 		newRingBackupCommand(env), newRingRestoreCommand(env), newRingRecoverCommand(env), newRingTrustCommand(env), newRingConfirmStoppedCommand(env))
 	return command
 }
@@ -54,6 +54,13 @@ func (e *environment) administer(command *cobra.Command, run func(ctx context.Co
 		return err
 	}
 	return command
+}
+
+// printSetting prints a setting of the cluster that can only be enabled.
+func (e *environment) printSetting(isEnabled bool) error {
+	return e.printResult(map[string]bool{"is_enabled": isEnabled}, func(output io.Writer) {
+		printLine(output, "%s", map[bool]string{true: "enabled", false: "disabled"}[isEnabled])
+	})
 }
 
 func newRingStatusCommand(env *environment) *cobra.Command {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -51,8 +50,6 @@ func newRingACLStatusCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return env.printResult(map[string]bool{"is_enabled": isEnabled}, func(output io.Writer) {
-			printLine(output, "%s", map[bool]string{true: "enabled", false: "disabled"}[isEnabled])
-		})
+		return env.printSetting(isEnabled)
 	})
 }

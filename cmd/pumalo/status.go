@@ -47,6 +47,7 @@ peer answers, also if the report lists problems. Space is rounded by up to 1 GiB
 			printAlwaysOn(output, report.Storage)
 			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
 			printLine(output, "Archive:\t%s", formatArchive(report.Storage))
+			printEncryption(output, report.Encryption, *shouldListPeers)
 			printBackupAges(output, report)
 			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d recreated, %d moving\n",
 				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.RecreatedBuckets, report.MovingBuckets)
@@ -62,6 +63,17 @@ peer answers, also if the report lists problems. Space is rounded by up to 1 GiB
 func formatArchive(storage health.Storage) string {
 	archive := storage.Archive
 	return fmt.Sprintf("%s; %s unarchived, %s of fragments", archive.Describe(), formatSize(storage.UnarchivedBytes), formatSize(archive.FragmentBytes))
+}
+
+func printEncryption(output io.Writer, encryption health.Encryption, shouldListPeers bool) {
+	if encryption.IsEnabled {
+		printLine(output, "Encryption:\t%s", encryption.Describe())
+	}
+	if shouldListPeers {
+		for _, peer := range encryption.ConvertingPeers {
+			printLine(output, "\t%s: %d%% done", formatName(peer.Name), peer.Percent)
+		}
+	}
 }
 
 func printBackupAges(output io.Writer, report *health.Report) {

@@ -26,6 +26,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
 	"github.com/pumalo/pumalo/internal/archive/placement"
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -65,6 +66,7 @@ type Config struct {
 
 	FS        vfs.FS // nil: the operating system's
 	Directory string
+	DiskKey   *encryption.DiskKey // nil: the fragments are not encrypted
 
 	// Delay is the pause between two rounds of encoding, and so the longest that a new block waits for one.
 	Delay time.Duration
@@ -137,6 +139,7 @@ func New(config Config) (_ *Service, err error) {
 	p.groupBits = min(p.layout.Bits, placement.MaxGroupBits)
 	p.fragments, err = fragmentstore.Open(fragmentstore.Config{
 		FS: config.FS, Directory: config.Directory, BucketBits: p.layout.Bits, Capacity: config.Store.GetUsage().Capacity, Logger: config.Logger,
+		DiskKey: config.DiskKey,
 	})
 	if err != nil {
 		return nil, err
@@ -209,3 +212,6 @@ func (s *Service) VerifyFragments(ctx context.Context) (verifiedBytes, corruptCo
 
 // AcceptLoss declares that the absent peers will not return, so that their slots are reassigned at once.
 func (s *Service) AcceptLoss(ctx context.Context) error { return s.coordinator.takeOver(ctx, true) }
+
+// StartEncryption is fragmentstore.Store.StartEncryption.
+func (s *Service) StartEncryption() { s.peer.fragments.StartEncryption() }

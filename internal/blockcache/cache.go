@@ -17,6 +17,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockbuffer"
 	"github.com/pumalo/pumalo/internal/blockslice"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -31,6 +32,8 @@ type Config struct {
 	// DiskBytes limits the disk tier. The default follows the free space (space.go). The tier also shrinks while its file
 	// system has less than 10% or 20 GiB free, whichever is less, so it yields before the block store refuses blocks.
 	DiskBytes int64
+	// DiskKey, which may be nil, encrypts the disk tier. RemovePlaintext must follow once it is set.
+	DiskKey *encryption.DiskKey
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -62,6 +62,7 @@ func (d *diskTier) forgetAll() {
 // removeAllFiles runs on the writer. It lists the directory, which also has the segments that an eviction failed to remove.
 func (d *diskTier) removeAllFiles() error {
 	d.closeSegments()
+	d.ciphers.Clear()
 	names, err := d.config.FS.List(d.config.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/blockbuffer"
+	"github.com/pumalo/pumalo/internal/encryption"
 )
 
 const (
@@ -35,7 +36,7 @@ type directWriter struct {
 var directBuffers blockbuffer.FreeList[directBuffer]
 
 // tryWrite writes blocks, which have size bytes, at offset. After false the caller must write all of them.
-func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, size int64, queuedBytes *atomic.Int64) bool {
+func (w *directWriter) tryWrite(file vfs.File, cipher *encryption.Cipher, blocks []queuedBlock, offset, size int64, queuedBytes *atomic.Int64) bool {
 	startTime, resumeTime := time.Now(), w.resumeTime.Load()
 	if size < minDirectSize || size > maxDirectSize || resumeTime != nil && startTime.Before(*resumeTime) || file.Fd() == vfs.InvalidFd {
 		return false
@@ -45,7 +46,7 @@ func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, siz
 		buffer = new(directBuffer)
 	}
 	defer directBuffers.Put(buffer)
-	err := writeDirect(file, buffer.joinBlocks(blocks, offset), offset)
+	err := writeDirect(file, buffer.joinBlocks(cipher, blocks, offset), offset)
 	if err != nil || queuedBytes.Load() > w.maxQueuedBytes {
 		w.resumeTime.Store(new(time.Now().Add(directPauseFactor * time.Since(startTime))))
 	}
@@ -53,10 +54,10 @@ func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, siz
 }
 
 // joinBlocks copies blocks to an address that equals offset modulo directAlignment.
-func (buffer *directBuffer) joinBlocks(blocks []queuedBlock, offset int64) []byte {
+func (buffer *directBuffer) joinBlocks(cipher *encryption.Cipher, blocks []queuedBlock, offset int64) []byte {
 	data := buffer[(uintptr(offset)-uintptr(unsafe.Pointer(buffer)))%directAlignment:][:0]
 	for _, block := range blocks {
-		data = append(data, block.data...)
+		data = cipher.AppendEncrypted(data, block.data, offset+int64(len(data)), uint64(block.key))
 	}
 	return data
 }

@@ -77,7 +77,7 @@ func TestDirectWritesPauseWhenTheQueueGrows(t *testing.T) {
 	writer := directWriter{maxQueuedBytes: 16 << 20}
 	var queuedBytes atomic.Int64
 	tryWrite := func() bool {
-		return writer.tryWrite(file, []queuedBlock{{data: make([]byte, batchSize)}}, 0, batchSize, &queuedBytes)
+		return writer.tryWrite(file, nil, []queuedBlock{{data: make([]byte, batchSize)}}, 0, batchSize, &queuedBytes)
 	}
 	require.True(t, tryWrite())
 	assert.Zero(t, writer.resumeTime.Load())

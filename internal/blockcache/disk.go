@@ -16,6 +16,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/blockbuffer"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -45,6 +46,7 @@ type diskTier struct {
 		isClosed bool
 	}
 	queuedBytes atomic.Int64
+	ciphers     sync.Map // from the number of an encrypted segment to its *encryption.Cipher
 
 	queueSignal chan struct{}
 	requests    chan func()
@@ -97,6 +99,11 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 		if suffix != dataSuffix && suffix != indexSuffix {
 			return nil, errkind.Unsupported.Errorf("file %q has an unknown format version: empty the directory, which holds only cached copies", name)
 		}
+		cipher, err := config.DiskKey.OpenCipher(name)
+		if err != nil {
+			return nil, err
+		}
+		d.setCipher(number, cipher)
 		numbers = append(numbers, number)
 	}
 	slices.Sort(numbers)
@@ -116,13 +123,14 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 }
 
 func parseSegmentName(name string) (number uint32, suffix string, isSegment bool) {
-	numberText, extension, _ := strings.Cut(name, ".")
+	plainName, _ := encryption.CutLabel(name)
+	numberText, extension, _ := strings.Cut(plainName, ".")
 	parsed, err := strconv.ParseUint(numberText, 10, 32)
 	return uint32(parsed), "." + extension, err == nil
 }
 
 func (d *diskTier) getPath(segment uint32, suffix string) string {
-	return d.config.FS.PathJoin(d.config.Directory, fmt.Sprintf("%010d%s", segment, suffix))
+	return d.config.FS.PathJoin(d.config.Directory, fmt.Sprintf("%010d%s%s", segment, d.getCipher(segment).GetLabel(), suffix))
 }
 
 func (d *diskTier) loadSegment(number uint32) error {
@@ -166,6 +174,7 @@ func (d *diskTier) removeSegmentFiles(number uint32) {
 			d.config.Logger.Warn("cannot remove a cache file", "error", err)
 		}
 	}
+	d.ciphers.Delete(number)
 }
 
 func (d *diskTier) getSize() int64 {
@@ -199,7 +208,7 @@ func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, origin entryOrigi
 	if isQueued || !isOnDisk {
 		return data, nil, isQueued && verify(data)
 	}
-	data, buffer, err := d.readBlock(location, scope, origin)
+	data, buffer, err := d.readBlock(indexEntry{getKey(hash), location}, scope, origin)
 	isIntact := err == nil && verify(data)
 	if isIntact && !countsHit {
 		return data, buffer, true
@@ -219,8 +228,8 @@ func (d *diskTier) get(hash id.Hash, scope *blockbuffer.Scope, origin entryOrigi
 	return data, buffer, true
 }
 
-// readBlock opens the data file for each read, so eviction needs no coordination with readers.
-func (d *diskTier) readBlock(location location, scope *blockbuffer.Scope, origin entryOrigin) ([]byte, *blockbuffer.Buffer, error) {
+// readStoredBytes opens the data file for each read, so eviction needs no coordination with readers.
+func (d *diskTier) readStoredBytes(location location, scope *blockbuffer.Scope, origin entryOrigin) ([]byte, *blockbuffer.Buffer, error) {
 	file, err := d.config.FS.Open(d.getPath(location.segment, dataSuffix))
 	if err != nil {
 		return nil, nil, err

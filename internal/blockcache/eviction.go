@@ -191,7 +191,7 @@ func (d *diskTier) forgetSegment(number uint32) (forgotten *segment, hits []inde
 // copyForward queues blocks of an evicted segment again. Their readers verify them.
 func (d *diskTier) copyForward(entries []indexEntry) {
 	for _, entry := range entries {
-		if data, _, err := d.readBlock(entry.location, nil, originReread); err == nil {
+		if data, _, err := d.readBlock(entry, nil, originReread); err == nil {
 			d.mu.Lock()
 			d.enqueueLocked(queuedBlock{key: entry.key, data: data})
 			d.mu.Unlock()

@@ -202,6 +202,7 @@ func (d *diskTier) appendBlocks(writer *segmentWriter, blocks []queuedBlock, siz
 func (d *diskTier) createSegment(writer *segmentWriter) (err error) {
 	d.lastNumber++
 	writer.number = d.lastNumber
+	d.setCipher(writer.number, d.config.DiskKey.NewCipher())
 	if err := d.config.FS.MkdirAll(d.config.Directory, 0o700); err != nil {
 		return err
 	}
@@ -214,14 +215,19 @@ func (d *diskTier) createSegment(writer *segmentWriter) (err error) {
 
 // writeData writes blocks, which have size bytes, at offset of the data file of writer.
 func (d *diskTier) writeData(writer *segmentWriter, blocks []queuedBlock, offset, size int64) error {
-	file := writer.dataFile
+	file, cipher := writer.dataFile, d.getCipher(writer.number)
 	// A probation segment is usually removed before the kernel would write it to the disk.
-	if !writer.isProbation && d.direct.tryWrite(file, blocks, offset, size, &d.queuedBytes) {
+	if !writer.isProbation && d.direct.tryWrite(file, cipher, blocks, offset, size, &d.queuedBytes) {
 		return nil
 	}
 	// The block data is shared with readers, and vfs.File.Write may modify its argument, unlike WriteAt.
 	buffer := bufio.NewWriterSize(io.NewOffsetWriter(file, offset), int(min(size, 64<<10)))
+	var encrypted []byte
 	for _, block := range blocks {
+		if cipher != nil {
+			encrypted = cipher.AppendEncrypted(encrypted[:0], block.data, offset, uint64(block.key))
+			block.data, offset = encrypted, offset+int64(len(encrypted))
+		}
 		_, _ = buffer.Write(block.data) // Flush returns the error
 	}
 	return buffer.Flush()

@@ -33,6 +33,7 @@ func (s *Store) runMaintenance() {
 			goroutine.Sleep(s.lifetime, maintenanceRetryDelay)
 			s.maintenanceSignal.Notify()
 		}
+		s.selectSegmentToEncrypt()
 	}
 }
 
@@ -40,7 +41,7 @@ func (s *Store) runMaintenance() {
 // capacity or to a full file system, a sixteenth suffices.
 func (s *Store) needsCompactionLocked(segment *segment) bool {
 	garbageBytes := segment.end - segment.liveBytes - segment.deletionBytes
-	if segment.hasStrayCopies || segment.mustRewrite {
+	if segment.hasStrayCopies || segment.mustRewrite || segment.mustEncrypt {
 		return true
 	}
 	if segment == s.mu.active && garbageBytes < min(minActiveGarbage, s.getSegmentSizeLimitLocked()/4) {
@@ -229,8 +230,8 @@ func (s *Store) replaceRecords(victim *segment, batch []plannedRecord) error {
 // removeSegment removes a segment that the index no longer refers to. The deletion records that target it become
 // garbage only once the removal is durable.
 func (s *Store) removeSegment(victim *segment) error {
-	for _, suffix := range []string{indexSuffix, segmentSuffix} {
-		if err := s.removeFile(victim.getName() + suffix); err != nil {
+	for _, name := range []string{victim.getName() + indexSuffix, victim.getFileName()} {
+		if err := s.removeFile(name); err != nil {
 			return err
 		}
 	}

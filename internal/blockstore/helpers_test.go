@@ -90,5 +90,5 @@ func damageRecord(t testing.TB, store *Store, hash id.Hash, recordOffset int64) 
 	entry, segment, err := store.acquireSegment(hash)
 	require.NoError(t, err)
 	defer segment.release()
-	overwriteFile(t, store.config.FS, store.getPath(segment.getName()+segmentSuffix), int64(entry.offset)+recordOffset, []byte("damage"))
+	overwriteFile(t, store.config.FS, store.getPath(segment.getFileName()), int64(entry.offset)+recordOffset, []byte("damage"))
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -79,6 +80,7 @@ type modelRun struct {
 	blocks   []Block
 	disk     *vfs.MemFS
 	store    *Store
+	key      *encryption.DiskKey
 	expected model
 
 	mu sync.Mutex
@@ -87,7 +89,7 @@ type modelRun struct {
 }
 
 func newModelRun(t *rapid.T) *modelRun {
-	run := &modelRun{t: t, disk: vfs.NewCrashableMem(), expected: model{}}
+	run := &modelRun{t: t, disk: vfs.NewCrashableMem(), key: new(encryption.DiskKey), expected: model{}}
 	for i, size := range []int{0, 1, 100, 100, 900, 900, 3000, 3000, 5000, 5000, 9000, copyLimit + 1} {
 		run.blocks = append(run.blocks, newBlock(uint64(i), size))
 	}
@@ -104,7 +106,7 @@ func (r *modelRun) setInjector(inject func(errorfs.Op) error) {
 
 func (r *modelRun) open() {
 	var err error
-	r.store, err = Open(Config{Directory: testDirectory, Capacity: 512 << 10, FS: errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	r.store, err = Open(Config{Directory: testDirectory, Capacity: 512 << 10, DiskKey: r.key, FS: errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.inject == nil {
@@ -190,6 +192,26 @@ func (r *modelRun) checkState(t *rapid.T) {
 	require.Equal(t, r.expected, state)
 }
 
+func (r *modelRun) crashDuringOperation(t *rapid.T) {
+	before, crash := maps.Clone(r.expected), drawCrash(t)
+	countdown := rapid.IntRange(0, 15).Draw(t, "diskOperationCount")
+	operation := r.drawOperation(t)
+	var crashedDisk *vfs.MemFS
+	r.setInjector(func(errorfs.Op) error {
+		if countdown--; countdown == -1 {
+			crashedDisk = r.disk.CrashClone(crash)
+		}
+		return nil
+	})
+	require.NoError(t, operation())
+	if r.setInjector(nil); crashedDisk == nil {
+		before, crashedDisk = r.expected, r.disk.CrashClone(crash)
+	}
+	recovered := r.restart(crashedDisk)
+	require.NoError(t, checkRecovered(recovered, before, r.expected))
+	r.expected = recovered
+}
+
 func TestStoreAgreesWithModelThroughCrashes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
@@ -205,25 +227,7 @@ func TestStoreAgreesWithModelThroughCrashes(t *testing.T) {
 					}
 					run.restart(run.disk)
 				},
-				"crashDuringOperation": func(t *rapid.T) {
-					before, crash := maps.Clone(run.expected), drawCrash(t)
-					countdown := rapid.IntRange(0, 15).Draw(t, "diskOperationCount")
-					operation := run.drawOperation(t)
-					var crashedDisk *vfs.MemFS
-					run.setInjector(func(errorfs.Op) error {
-						if countdown--; countdown == -1 {
-							crashedDisk = run.disk.CrashClone(crash)
-						}
-						return nil
-					})
-					require.NoError(t, operation())
-					if run.setInjector(nil); crashedDisk == nil {
-						before, crashedDisk = run.expected, run.disk.CrashClone(crash)
-					}
-					recovered := run.restart(crashedDisk)
-					require.NoError(t, checkRecovered(recovered, before, run.expected))
-					run.expected = recovered
-				},
+				"crashDuringOperation": run.crashDuringOperation,
 			})
 		})
 	})

@@ -23,7 +23,7 @@ const (
 	maxQuarantinedCount = 1024
 )
 
-// quarantineBlock deletes the copy that corruptEntry locates, and keeps its bytes in a quarantine file.
+// quarantineBlock deletes the copy that corruptEntry locates, and keeps its bytes in a quarantine file unless the store is encrypted.
 func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause error) {
 	if s.quarantineLock.acquire(s.lifetime) != nil {
 		return
@@ -36,8 +36,11 @@ func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause erro
 	if deletedCount == 0 {
 		return // another reader has quarantined this copy, or the store is closing
 	}
-	name := fmt.Sprintf(quarantineNameFormat, rand.IntN(quarantineSlots))
-	err = errors.Join(err, atomicfile.WriteUnsynced(s.config.FS, s.getPath(name), append(hash[:], data...)))
+	var name string
+	if !s.config.DiskKey.IsSet() {
+		name = fmt.Sprintf(quarantineNameFormat, rand.IntN(quarantineSlots))
+		err = errors.Join(err, atomicfile.WriteUnsynced(s.config.FS, s.getPath(name), append(hash[:], data...)))
+	}
 	s.metrics.corruptBlocks.Inc()
 	s.mu.Lock()
 	if len(s.mu.quarantined) < maxQuarantinedCount && !s.Contains(hash) {

@@ -88,7 +88,9 @@ func (s *Store) readRecordInto(stored []byte, reader io.ReaderAt, segment *segme
 	var kind errkind.Kind
 	for range readAttempts {
 		var length int
-		switch length, err = reader.ReadAt(stored, int64(entry.offset)); {
+		length, err = reader.ReadAt(stored, int64(entry.offset))
+		segment.cipher.Decrypt(data, int64(entry.offset)+recordHeaderSize, getTweak(entry.Hash))
+		switch {
 		case length < len(stored) && errors.Is(err, io.EOF):
 			kind = errkind.Corrupt
 		case length < len(stored):
@@ -126,9 +128,11 @@ func (s *Store) ReadUnverified(hash id.Hash, buffer []byte, offset int) error {
 		return err
 	}
 	defer segment.release()
-	if length, err := segment.file.ReadAt(buffer, int64(entry.offset)+recordHeaderSize+int64(offset)); length < len(buffer) {
+	fileOffset := int64(entry.offset) + recordHeaderSize + int64(offset)
+	if length, err := segment.file.ReadAt(buffer, fileOffset); length < len(buffer) {
 		return err
 	}
+	segment.cipher.Decrypt(buffer, fileOffset, getTweak(hash))
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -25,7 +26,8 @@ func (s *Store) recoverSegments() error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		baseName, isSegment := strings.CutSuffix(name, segmentSuffix)
+		plainName, _ := encryption.CutLabel(name)
+		baseName, isSegment := strings.CutSuffix(plainName, segmentSuffix)
 		if !isSegment {
 			continue
 		}
@@ -35,7 +37,11 @@ func (s *Store) recoverSegments() error {
 			return errkind.Corrupt.Errorf("segment file name %q is malformed or repeats a number: move the file out of the directory", name)
 		}
 		s.writer.lastSegmentNumber = number
-		if err := s.recoverSegment(newSegment(number, salt)); err != nil {
+		recovered := newSegment(number, salt)
+		if recovered.cipher, err = s.config.DiskKey.OpenCipher(name); err != nil {
+			return err
+		}
+		if err := s.recoverSegment(recovered); err != nil {
 			return fmt.Errorf("segment %s: %w", name, err)
 		}
 	}
@@ -47,7 +53,7 @@ func (s *Store) recoverSegments() error {
 }
 
 func (s *Store) recoverSegment(segment *segment) (err error) {
-	segment.file, err = s.config.FS.OpenReadWrite(s.getPath(segment.getName()+segmentSuffix), vfs.WriteCategoryUnspecified)
+	segment.file, err = s.config.FS.OpenReadWrite(s.getPath(segment.getFileName()), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -86,7 +92,7 @@ func (s *Store) readRecords(segment *segment, fileSize int64) (records []record,
 	if err := atomicfile.SyncAndEvict(segment.file); err != nil {
 		return nil, false, err
 	}
-	records, damagedBytes, err := scanSegment(io.NewSectionReader(segment.file, 0, fileSize), segment.salt)
+	records, damagedBytes, err := scanSegment(io.NewSectionReader(segment.file, 0, fileSize), segment.salt, segment.cipher)
 	if damagedBytes > 0 {
 		s.config.Logger.Warn("skipped torn or corrupt records", "segment", segment.getName(), "damaged_bytes", damagedBytes)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -24,6 +25,7 @@ const (
 type segment struct {
 	number, salt uint32 // numbers start at 1 and follow log order
 	file         vfs.File
+	cipher       *encryption.Cipher // of the data of its blocks
 	// references counts the store and the readers. The last one closes file.
 	references atomic.Int32
 
@@ -49,6 +51,8 @@ type segment struct {
 	hasStrayCopies bool
 	// mustRewrite is set by EraseDeleted.
 	mustRewrite bool
+	// mustEncrypt is set once it is the turn of this plaintext segment to be rewritten.
+	mustEncrypt bool
 }
 
 func newSegment(number, salt uint32) *segment {
@@ -58,6 +62,8 @@ func newSegment(number, salt uint32) *segment {
 }
 
 func (s *segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.number, s.salt) }
+
+func (s *segment) getFileName() string { return s.getName() + s.cipher.GetLabel() + segmentSuffix }
 
 func (s *segment) release() {
 	if s.references.Add(-1) == 0 {
@@ -69,7 +75,7 @@ func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.conf
 
 // scanSegment returns the intact records of a segment file, and the number of non-zero bytes outside them. It
 // continues after damage, so a torn tail and a corrupt record in the middle each cost only the records that they touch.
-func scanSegment(file io.Reader, salt uint32) (records []record, damagedBytes int64, err error) {
+func scanSegment(file io.Reader, salt uint32, cipher *encryption.Cipher) (records []record, damagedBytes int64, err error) {
 	reader := bufio.NewReaderSize(file, 64<<10)
 	var offset uint32
 	var blockData []byte
@@ -105,6 +111,7 @@ func scanSegment(file io.Reader, salt uint32) (records []record, damagedBytes in
 			if _, err := io.ReadFull(reader, blockData); err != nil {
 				return records, damagedBytes + r.getSize(), ignoreEndOfFile(err)
 			}
+			cipher.Decrypt(blockData, int64(offset), getTweak(r.hash))
 			offset += r.argument
 			if id.HashBlock(blockData) != r.hash {
 				damagedBytes += r.getSize()

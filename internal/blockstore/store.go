@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -62,6 +63,9 @@ type Config struct {
 	ScrubInterval time.Duration
 	// ScrubBytesPerSecond limits the scrub's read rate. The default of 2 MiB/s covers 200 GB in 27 hours.
 	ScrubBytesPerSecond int64
+
+	// DiskKey, which may be nil, encrypts the data of blocks. StartEncryption must follow when it is set after Open.
+	DiskKey *encryption.DiskKey
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -343,7 +343,7 @@ func FuzzScanSegment(f *testing.F) {
 	r := record{kind: blockRecord, hash: block.Hash, argument: 10, offset: fileHeaderSize}
 	f.Add(append(r.appendHeader(encodeFileHeader(formatVersion), 0), block.Data...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		records, _, _ := scanSegment(bytes.NewReader(data), 0)
+		records, _, _ := scanSegment(bytes.NewReader(data), 0, nil)
 		for _, r := range records {
 			if content := data[int64(r.offset)+recordHeaderSize : int64(r.offset)+r.getSize()]; r.kind == blockRecord {
 				require.Equal(t, r.hash, id.HashBlock(content))

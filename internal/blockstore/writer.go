@@ -73,9 +73,9 @@ func (s *Store) writeEncodedRecords(segment *segment, planned []plannedRecord) e
 	for i := range planned {
 		r := &planned[i]
 		buffer = r.appendHeader(buffer, segment.salt)
-		isCopied := len(r.data) <= copyLimit
-		if isCopied {
-			buffer = append(buffer, r.data...)
+		isCopied := len(r.data) <= copyLimit || segment.cipher != nil
+		if isCopied && len(r.data) > 0 {
+			buffer = segment.cipher.AppendEncrypted(buffer, r.data, int64(r.offset)+recordHeaderSize, getTweak(r.hash))
 		}
 		if !isCopied || len(buffer) >= maxBufferSize || i == len(planned)-1 {
 			if err := write(buffer); err != nil {
@@ -120,7 +120,7 @@ func (s *Store) getSegmentSizeLimitLocked() int64 {
 func (s *Store) prepareActiveSegment() (*segment, error) {
 	s.mu.RLock()
 	active := s.mu.active
-	isUsable := active != nil && active.syncError == nil &&
+	isUsable := active != nil && active.syncError == nil && !s.needsEncryption(active) &&
 		active.end < s.getSegmentSizeLimitLocked() && len(active.records) < maxSegmentRecords
 	s.mu.RUnlock()
 	if isUsable {
@@ -130,7 +130,8 @@ func (s *Store) prepareActiveSegment() (*segment, error) {
 
 	s.writer.lastSegmentNumber++
 	active = newSegment(s.writer.lastSegmentNumber, rand.Uint32())
-	name := active.getName() + segmentSuffix
+	active.cipher = s.config.DiskKey.NewCipher()
+	name := active.getFileName()
 	file, err := s.config.FS.Create(s.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err

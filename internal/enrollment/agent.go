@@ -137,6 +137,7 @@ func (a *Agent) listSortedAddresses() []string {
 // checkIn sends request to addresses in turn, and applies each response, until isSufficient accepts one.
 func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInRequest, addresses []string, isSufficient func(*enrollmentpb.CheckInResponse) bool) {
 	request.Address, request.FormatLevel = a.transport.Address(), pki.MaxFormatLevel
+	request.IsEncryptionRequired = a.identity.Credentials.IsEncryptionRequired()
 	if a.storageless != nil {
 		request.IsStorageless, request.LifetimeSeconds = true, uint32(a.storageless.Lifetime.Seconds())
 		request.ExpiryUnixSeconds = a.identity.Credentials.GetExpiry().Unix()
@@ -158,6 +159,9 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 		}
 		a.identity.update(response.RevokedKeys, response.RenewedCertificate)
 		a.identity.raiseFormatLevel(response.FormatLevel)
+		if response.IsEncryptionRequired {
+			a.identity.RequireEncryption()
+		}
 		seedAddresses = append(seedAddresses, response.SeedAddresses...)
 		if bits := response.BucketBits; bits != 0 && a.bucketBits != 0 && bits != a.bucketBits {
 			if mismatchCounts[bits]++; mismatchCounts[bits] > len(addresses)/2 {

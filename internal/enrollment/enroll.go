@@ -67,6 +67,9 @@ func decodeResult(response *enrollmentpb.EnrollResponse, authorityKey ed25519.Pu
 		return nil, err
 	}
 	credentials.RaiseFormatLevel(response.FormatLevel)
+	if response.IsEncryptionRequired {
+		credentials.RequireEncryption()
+	}
 	result := &Result{Credentials: credentials, Settings: ClusterSettings{BucketBits: int(response.BucketBits), AllowSameMachine: response.AllowSameMachine}}
 	if len(response.AuthorityKeySeed) == ed25519.SeedSize {
 		result.Authority = &pki.Authority{Key: ed25519.NewKeyFromSeed(response.AuthorityKeySeed)}

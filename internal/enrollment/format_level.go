@@ -36,6 +36,8 @@ const (
 	FormatLevelStoragelessPeers = 5
 	// FormatLevelACLs allows POSIX ACLs, whose mask an earlier release would take for the permissions of the group.
 	FormatLevelACLs = 5
+	// FormatLevelEncryption allows encrypted files on the disks of peers.
+	FormatLevelEncryption = 6
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key

@@ -20,6 +20,8 @@ type Identity struct {
 	// CloseConnections is rpc.Endpoint.CloseConnections.
 	CloseConnections func(check func(*x509.Certificate) error)
 	Logger           *slog.Logger
+	// OnEncryptionRequired, if not nil, is called when the node learns that setting. It must not block.
+	OnEncryptionRequired func()
 
 	saveMutex sync.Mutex
 	isDirty   bool // the credentials have changes that are not on disk
@@ -49,6 +51,17 @@ func (i *Identity) raiseFormatLevel(level uint32) {
 	if i.Credentials.RaiseFormatLevel(level) {
 		i.Logger.Info("the cluster's format level has risen", "format_level", level)
 		i.saveCredentials(true)
+	}
+}
+
+// RequireEncryption applies the cluster's setting.
+func (i *Identity) RequireEncryption() {
+	if !i.Credentials.RequireEncryption() {
+		return
+	}
+	i.Logger.Info("the cluster has enabled encryption")
+	if i.saveCredentials(true); i.OnEncryptionRequired != nil {
+		i.OnEncryptionRequired()
 	}
 }
 

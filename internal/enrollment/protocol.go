@@ -20,6 +20,7 @@ var (
 	checkInMethod = &rpc.Method{ID: 601, Name: "enrollment.CheckIn", Callers: rpc.RolePeer, MaxRequestSize: 1 << 10}
 	// A member of an earlier release lacks this method. It would ignore a field, and enroll the peer as a holder.
 	enrollStoragelessMethod = &rpc.Method{ID: 602, Name: "enrollment.EnrollStorageless", Callers: rpc.RolePeerToken, MaxRequestSize: 1 << 10}
+	getDiskKeyMethod        = &rpc.Method{ID: 603, Name: "enrollment.GetDiskKey", Callers: rpc.RolePeer, MaxRequestSize: 1 << 10}
 )
 
 // ClusterSettings are fixed when a cluster is created, and equal on all of its nodes.

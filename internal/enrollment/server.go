@@ -50,6 +50,8 @@ type Server struct {
 	storagelessCallers sync.Map
 	// outdatedNodeCount is the number of nodes that held the format level back at the last check of Run.
 	outdatedNodeCount int
+	// isEncryptionRecorded is set once Run has seen the setting in the ring.
+	isEncryptionRecorded bool
 
 	mu struct {
 		sync.Mutex
@@ -68,6 +70,7 @@ func NewServer(registry rpc.Registry, config ServerConfig) *Server {
 		})
 	}
 	rpc.Handle(registry, checkInMethod, s.handleCheckIn)
+	rpc.Handle(registry, getDiskKeyMethod, s.handleGetDiskKey)
 	return s
 }
 
@@ -80,6 +83,7 @@ func (s *Server) Run(ctx context.Context) {
 		if s.refreshRevocations(ctx) == nil {
 			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing, pki.MaxFormatLevel)
 			s.refreshFormatLevel(ctx)
+			s.refreshEncryptionSetting(ctx)
 		}
 		s.forgetDepartedCallers()
 		interval := refreshInterval
@@ -171,6 +175,7 @@ func (s *Server) enrollNode(ctx context.Context, caller *rpc.Caller, request *en
 		role, response.AuthorityKeySeed = rpc.RoleRing, s.config.Authority.Key.Seed()
 	}
 	node := Node{Name: request.Name, Role: role, PublicKey: request.PublicKey, FormatLevel: max(request.FormatLevel, 1)}
+	response.IsEncryptionRequired = s.config.Identity.Credentials.IsEncryptionRequired()
 	response.FormatLevel = s.config.Identity.Credentials.GetFormatLevel()
 	err := checkNodeLevel(node.Name, node.FormatLevel, response.FormatLevel)
 	if err != nil {
@@ -217,6 +222,12 @@ func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request 
 		return nil, err
 	}
 	response := &enrollmentpb.CheckInResponse{FormatLevel: clusterLevel, BucketBits: uint32(s.config.Settings.BucketBits)}
+	if clusterLevel >= FormatLevelEncryption {
+		if request.IsEncryptionRequired {
+			s.config.Identity.RequireEncryption()
+		}
+		response.IsEncryptionRequired = s.config.Identity.Credentials.IsEncryptionRequired()
+	}
 	if request.IsStorageless {
 		response.RenewedCertificate = s.extendStorageless(ctx, *caller.Certificate, request)
 	} else {

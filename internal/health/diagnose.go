@@ -39,6 +39,7 @@ func (r *Report) FindProblems() []Problem {
 		problems.add(Warning, "Stop and start the peer. A reload keeps the mount.",
 			"The mount of %s is older than the cluster's use of ACLs, and refuses every file that has one.", r.Node)
 	}
+	problems = append(problems, r.Encryption.findProblems()...)
 	if r.HasLastGCFailed {
 		problems.add(Warning, "`pumalo gc --last` shows the cause, and `pumalo gc` tries again.",
 			"The last garbage collection cycle failed, so expired versions still use space.")

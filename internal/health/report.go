@@ -17,6 +17,8 @@ type Report struct {
 	// HasShortLivedCertificate is set if the reporting peer was enrolled without storage.
 	HasShortLivedCertificate bool `json:"-"`
 
+	Encryption Encryption `json:"encryption"`
+
 	HasLastGCFailed bool   `json:"last_gc_failed"`
 	OwnAddressError string `json:"own_address_error,omitempty"` // why the reporting peer does not reach itself
 	// MountPredatesACLs is set if the cluster has enabled ACLs, and the mount of the reporting peer has not negotiated them.

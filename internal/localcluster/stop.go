@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/keeper"
 	"github.com/pumalo/pumalo/internal/node"
@@ -18,12 +19,15 @@ import (
 // stopTimeout is how long a process gets after SIGTERM, and again after SIGKILL.
 const stopTimeout = node.ShutdownTimeout + 5*time.Second
 
-// Down stops every node and removes the mounts. The data stays.
+// Down stops every node, and removes the mounts and the keys in the kernel's keyring. The data stays.
 func (c *Cluster) Down(ctx context.Context) error {
 	// Peers stop first, so that they can release their locks and pins in the ring.
 	err := c.Stop(ctx, c.GetPeers()...)
 	err = errors.Join(err, c.forEachNode(c.GetPeers(), func(peer *Node) error { return node.ReleaseMountPoints(peer.config) }))
 	err = errors.Join(err, c.Stop(ctx, c.GetRingMembers()...))
+	for _, peer := range c.GetPeers() {
+		encryption.RemoveKeyringSecret(peer.DataDirectory)
+	}
 	for _, member := range c.GetRingMembers() {
 		if err == nil {
 			err = os.RemoveAll(member.config.Ring.RuntimeDirectory)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/keeper/journal"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
@@ -33,8 +34,9 @@ const FileSystemType = mounttable.FileSystemType
 
 // LiveConfig is what the live mount has beyond a pinned one.
 type LiveConfig struct {
-	// SpoolDirectory is as in openfile.Config.
+	// SpoolDirectory and DiskKey are as in openfile.Config.
 	SpoolDirectory string
+	DiskKey        *encryption.DiskKey
 
 	// IsRelativeTime reports whether a name under .pumalo/at moves with the clock.
 	IsRelativeTime func(when string) bool

@@ -23,7 +23,7 @@ func (fs *fileSystem) newOpenFileTable() (*openfile.Table, error) {
 	return openfile.New(openfile.Config{
 		Namespace: fs.Namespace, Kernel: workstation{fs}, System: workstation{fs},
 		BaseLogPath: fs.SocketPath + ".bases", BootID: strings.TrimSpace(string(bootID)), Logger: fs.Logger,
-		SpoolDirectory: fs.SpoolDirectory, Journal: fs.Kernel.Journal,
+		SpoolDirectory: fs.SpoolDirectory, DiskKey: fs.DiskKey, Journal: fs.Kernel.Journal,
 	})
 }
 

@@ -70,13 +70,17 @@ func requireLoopback(handler http.HandlerFunc) http.HandlerFunc {
 func (p *process) setPhase(phase string) {
 	p.phase.Store(&phase)
 	p.logger.Info(phase)
-	socketPath := os.Getenv("NOTIFY_SOCKET")
-	if socketPath == "" {
-		return
-	}
 	message := "STATUS=" + phase
 	if phase == phaseReady {
 		message += "\nREADY=1"
+	}
+	p.notifyServiceManager(message)
+}
+
+func (p *process) notifyServiceManager(message string) {
+	socketPath := os.Getenv("NOTIFY_SOCKET")
+	if socketPath == "" {
+		return
 	}
 	connection, err := net.Dial("unixgram", socketPath)
 	if err == nil {

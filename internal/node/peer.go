@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,10 +18,12 @@ import (
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/capacity"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/gc"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/keeper"
@@ -65,6 +68,7 @@ type peer struct {
 	agent     *enrollment.Agent
 	overlay   *overlay.Node
 	store     *blockstore.Store
+	cache     *blockcache.Cache
 	blocks    *replication.Service
 	archive   *archive.Service
 	namespace *namespace.Namespace
@@ -73,6 +77,12 @@ type peer struct {
 	capacity  *capacity.Service
 
 	taskStatistics taskstats.Registry
+
+	encryption diskEncryption
+	// encryptionSignal is notified when the peer learns that the cluster has enabled encryption.
+	encryptionSignal goroutine.Signal
+	// treeLogger is for the components whose log records can name files of the tree.
+	treeLogger *slog.Logger
 }
 
 // start never waits for a ring majority.
@@ -85,7 +95,13 @@ func (p *peer) start(ctx context.Context) error {
 		return err
 	}
 	p.startCheck(ownAddressCheckInterval, checkOwnAddress)
+	p.encryptionSignal, p.treeLogger = goroutine.NewSignal(), encryption.NewLogger(p.logger, &p.encryption.key)
+	p.identity.OnEncryptionRequired = p.encryptionSignal.Notify
+	if err := p.waitForDiskKey(ctx); err != nil {
+		return err
+	}
 	p.createOverlayNode()
+	p.overlay.HandleMulticast(encryptionTopic, p.answerEncryptionQuery)
 	_, storeErr := os.Stat(filepath.Join(p.config.DataDirectory, "blocks"))
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
 		return err
@@ -102,12 +118,12 @@ func (p *peer) start(ctx context.Context) error {
 			RecordsFileParents: p.recordsFileParents, RecordsLinks: p.recordsLinks, SeenIndexes: p.seenIndexes,
 			AllowsNonces: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelNonces }, GetGroupInterval: p.ring.GetGroupInterval,
 			LogsEntries: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelDirectoryLogs }}),
-		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger, Metrics: p.metrics,
+		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.treeLogger, Metrics: p.metrics,
 		RepeatErasure: func(ctx context.Context) error { return p.collector.RepeatErasure(ctx) },
 	})
-	quotas := quota.New(quota.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Logger: p.logger})
+	quotas := quota.New(quota.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Logger: p.treeLogger})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
-		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics,
+		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.treeLogger, Metrics: p.metrics,
 		RemoveOrphans: p.namespace.RemoveOrphans, CompleteUpgrade: quotas.RecordOldLinks,
 		ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
 	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
@@ -126,7 +142,7 @@ func (p *peer) start(ctx context.Context) error {
 		Node:                  p,
 		ClusterID:             p.getClusterID(),
 		SourceRecordDirectory: filepath.Join(p.config.DataDirectory, "sources"),
-		Logger:                p.logger,
+		Logger:                p.treeLogger,
 	}
 
 	// Every handler for other peers is registered by now.
@@ -147,6 +163,7 @@ func (p *peer) start(ctx context.Context) error {
 		})
 		p.blocks.StartVerification(apiConfig.Checker.CheckBlocksAreReadable)
 	}
+	p.startTask(p.runConversion)
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
 	p.addCleanup(quotas.Close)
@@ -178,19 +195,19 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	p.setPhase("opening the block store")
 	settings, directory := p.config.Peer, p.config.DataDirectory
 	p.store, err = blockstore.Open(blockstore.Config{Directory: filepath.Join(directory, "blocks"), Capacity: int64(settings.Capacity),
-		Logger: p.logger, Metrics: p.metrics})
+		DiskKey: &p.encryption.key, Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
 	p.addCleanup(p.store.Close)
-	cache, err := blockcache.Open(blockcache.Config{Directory: filepath.Join(directory, "cache"), MemoryBytes: memoryCacheBytes,
-		DiskBytes: int64(settings.DiskCache), Logger: p.logger, Metrics: p.metrics})
+	p.cache, err = blockcache.Open(blockcache.Config{Directory: filepath.Join(directory, "cache"), MemoryBytes: memoryCacheBytes,
+		DiskBytes: int64(settings.DiskCache), DiskKey: &p.encryption.key, Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
-	p.addCleanup(cache.Close)
-	p.blocks, err = replication.New(replication.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Store: p.store, Cache: cache,
-		Directory: filepath.Join(directory, "buckets"), TemporaryDirectory: directory,
+	p.addCleanup(p.cache.Close)
+	p.blocks, err = replication.New(replication.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Store: p.store, Cache: p.cache,
+		Directory: filepath.Join(directory, "buckets"), TemporaryDirectory: directory, DiskKey: &p.encryption.key,
 		BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate), Registry: enrollment.PeerRegistry{Ring: p.ring},
@@ -202,7 +219,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	}
 	p.addCleanup(p.blocks.Close)
 	p.setPhase("opening the archive")
-	p.archive, err = archive.New(archive.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Replicas: p.blocks,
+	p.archive, err = archive.New(archive.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Replicas: p.blocks, DiskKey: &p.encryption.key,
 		ListRevokedPeers: func() []overlay.ID { return sliceutil.Map(p.credentials.ListRevokedKeys(), overlay.HashID) },
 		Directory:        filepath.Join(directory, "archive"), Delay: time.Duration(settings.ArchiveDelay), AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate), Logger: p.logger, Metrics: p.metrics})
@@ -227,9 +244,9 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
 	mountConfig := treefs.Config{Namespace: p.namespace, Profiles: p.profiles, CacheBytes: settings.getLargerCacheBytes(), SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
-		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, TaskStatistics: &p.taskStatistics, Logger: p.logger}
+		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, TaskStatistics: &p.taskStatistics, Logger: p.treeLogger}
 	liveConfig := mount.LiveConfig{
-		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), IsRelativeTime: history.IsRelativeTime,
+		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), DiskKey: &p.encryption.key, IsRelativeTime: history.IsRelativeTime,
 		ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
 		HoldName:          p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Metrics: p.metrics,
 	}

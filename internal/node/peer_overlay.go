@@ -50,6 +50,9 @@ func (p *peer) joinOverlay(ctx context.Context) error {
 	if p.agent.FindSeeds(ctx); ctx.Err() != nil {
 		return ctx.Err()
 	}
+	if err := p.waitForDiskKey(ctx); err != nil { // The check-in may have brought the setting.
+		return err
+	}
 	if err := p.overlay.Join(ctx); err != nil {
 		return err
 	}

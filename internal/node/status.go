@@ -29,6 +29,10 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 	report.HasShortLivedCertificate, report.PeersWithoutStorage = p.credentials.ForbidsStorage(), []health.PeerWithoutStorage{}
 	var enrolledNodes, revokedNodes []enrollment.Node
 	var queries sync.WaitGroup
+	isEncryptionEnabled := p.credentials.IsEncryptionRequired()
+	if isEncryptionEnabled {
+		queries.Go(func() { report.Encryption = p.describeEncryption(ctx) })
+	}
 	queries.Go(func() {
 		if report.Ring = describeRing(ctx, p.ring); report.Ring.Leader != "" {
 			ctx, cancel := context.WithTimeout(ctx, nodeListTimeout)
@@ -42,6 +46,11 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			lastCycle, _ := p.collector.GetLastReport(ctx)
 			report.HasLastGCFailed = lastCycle.GetError() != ""
 			service.DescribeBackups(ctx, p.ring, p.getClusterID(), report)
+			if !isEncryptionEnabled { // This peer learns the setting at its next check-in.
+				if isEnabled, _ := enrollment.ReadEncryptionSetting(ctx, p.ring); isEnabled {
+					report.Encryption = p.describeEncryption(ctx)
+				}
+			}
 			if p.hasMountWithoutACLs.Load() {
 				report.MountPredatesACLs, _ = p.namespace.ACLs.ReadEnabled(ctx)
 			}

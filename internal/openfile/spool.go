@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -38,13 +39,14 @@ type spoolHeader struct {
 
 // spoolFile is where a conflict is on the local disk.
 type spoolFile struct {
-	path string
+	path   string
+	cipher *encryption.Cipher
 	// contentOffset is zero if the file has no content. byteCount is the size of that content.
 	contentOffset, byteCount int64
 }
 
-// writeSpoolFile durably stores draft in directory, with the content of source unless that is nil.
-func writeSpoolFile(ctx context.Context, directory string, draft namespace.ConflictDraft, source *version.FileEditor) (spoolFile, error) {
+// writeSpoolFile durably stores draft, with the content of source unless that is nil.
+func (t *Table) writeSpoolFile(ctx context.Context, draft namespace.ConflictDraft, source *version.FileEditor) (spoolFile, error) {
 	header := spoolHeader{FormatVersion: spoolFormatVersion, Root: draft.Root.Encode(), Size: draft.Size, HasContent: source != nil}
 	header.OpenIndex = draft.OpenIndex
 	for _, identity := range draft.SourceIdentities {
@@ -52,11 +54,13 @@ func writeSpoolFile(ctx context.Context, directory string, draft namespace.Confl
 	}
 	line, _ := json.Marshal(header) // Its types cannot fail.
 	line = append(line, '\n')
-	file := spoolFile{path: filepath.Join(directory, draft.Root.Identity.String())}
+	file := spoolFile{cipher: t.DiskKey.NewCipher()}
+	file.path = filepath.Join(t.SpoolDirectory, draft.Root.Identity.String()+file.cipher.GetLabel())
 	if source != nil {
 		file.contentOffset, file.byteCount = int64(len(line)), draft.Size
 	}
 	err := atomicfile.WriteStream(file.path, 0o600, func(output io.Writer) error {
+		output = file.cipher.NewWriter(output)
 		_, err := output.Write(line)
 		buffer := make([]byte, min(file.byteCount, spoolChunkSize))
 		for offset := int64(0); offset < file.byteCount && err == nil; offset += spoolChunkSize {
@@ -104,7 +108,11 @@ func decodeSpoolFile(input io.Reader, fileSize int64) (draft namespace.ConflictD
 	return draft, file, err
 }
 
-func readSpoolFile(path string) (*unlistedConflict, error) {
+func (t *Table) readSpoolFile(path string) (*unlistedConflict, error) {
+	cipher, err := t.DiskKey.OpenCipher(filepath.Base(path))
+	if err != nil {
+		return nil, err
+	}
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -114,8 +122,8 @@ func readSpoolFile(path string) (*unlistedConflict, error) {
 	if err != nil {
 		return nil, err
 	}
-	draft, file, err := decodeSpoolFile(input, info.Size())
-	file.path = path
+	draft, file, err := decodeSpoolFile(cipher.NewReader(input), info.Size())
+	file.path, file.cipher = path, cipher
 	return &unlistedConflict{draft: draft, file: file}, err
 }
 
@@ -132,7 +140,7 @@ func (t *Table) loadSpool() error {
 		path := filepath.Join(t.SpoolDirectory, entry.Name())
 		if strings.HasPrefix(entry.Name(), ".") { // a write that a crash has interrupted
 			err = errors.Join(err, os.Remove(path))
-		} else if conflict, err := readSpoolFile(path); err != nil {
+		} else if conflict, err := t.readSpoolFile(path); err != nil {
 			t.Logger.Warn("an unsaved file cannot be listed as a conflict", "spool_path", path, "error", err)
 		} else {
 			t.unlisted.addUsage(1, conflict.file.byteCount)
@@ -149,7 +157,7 @@ func (t *Table) removePurgedSpoolFiles(ctx context.Context) error {
 	}
 	entries, err := os.ReadDir(t.SpoolDirectory)
 	for _, entry := range entries {
-		conflict, readErr := readSpoolFile(filepath.Join(t.SpoolDirectory, entry.Name()))
+		conflict, readErr := t.readSpoolFile(filepath.Join(t.SpoolDirectory, entry.Name()))
 		if readErr != nil {
 			continue // It has been listed meanwhile, or is still being written.
 		}
@@ -174,6 +182,7 @@ func (s spoolFile) copyContent(ctx context.Context, target *version.FileEditor) 
 	for offset := int64(0); offset < s.byteCount && err == nil; offset += spoolChunkSize {
 		chunk := buffer[:min(s.byteCount-offset, spoolChunkSize)]
 		if _, err = input.ReadAt(chunk, s.contentOffset+offset); err == nil {
+			s.cipher.Decrypt(chunk, s.contentOffset+offset, 0)
 			err = target.WriteAt(ctx, chunk, offset)
 		}
 	}

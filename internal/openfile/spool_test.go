@@ -51,7 +51,7 @@ func TestErasureRemovesTheSpoolFilesOfPurgedPaths(t *testing.T) {
 		spoolSave := func(path string, openIndex id.CommitIndex) string {
 			draft := peer.DraftConflict(&namespace.Credentials{}, namespace.SaveRequest{Path: path}, namespace.ConflictFailed, tree.Node{})
 			draft.OpenIndex = openIndex
-			file, err := writeSpoolFile(ctx, table.SpoolDirectory, draft, nil)
+			file, err := table.writeSpoolFile(ctx, draft, nil)
 			require.NoError(t, err)
 			return file.path
 		}
@@ -95,7 +95,7 @@ func TestSpoolIsBounded(t *testing.T) {
 	require.EqualValues(t, 4, fitting.file.byteCount)
 	excessive, err := queueContent(t, table, "5")
 	require.NoError(t, err)
-	described, err := readSpoolFile(excessive.file.path)
+	described, err := table.readSpoolFile(excessive.file.path)
 	require.NoError(t, err)
 	require.Equal(t, []int64{1, 0}, []int64{described.draft.Size, described.file.contentOffset})
 	_, err = queueContent(t, table, "")

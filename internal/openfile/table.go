@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -100,6 +101,8 @@ type Config struct {
 	BaseLogPath, BootID string
 	// SpoolDirectory, if not empty, is where failed saves outlive a restart of the peer until they are listed as conflicts.
 	SpoolDirectory string
+	// DiskKey, which may be nil, encrypts those files.
+	DiskKey *encryption.DiskKey
 	// Journal, if not nil, lets the open files outlive this process. Resume must then be the first call.
 	Journal *journal.Journal
 	Logger  *slog.Logger

@@ -116,13 +116,13 @@ func (t *Table) spoolConflict(conflict *unlistedConflict, source *version.FileEd
 	case size > maxSpoolBytes || !t.unlisted.reserve(0, size):
 		contentErr = errkind.NoSpace.Errorf("its %d bytes exceed what is left of the spool's %d", size, int64(maxSpoolBytes))
 	default:
-		if conflict.file, contentErr = writeSpoolFile(ctx, t.SpoolDirectory, conflict.draft, source); contentErr == nil {
+		if conflict.file, contentErr = t.writeSpoolFile(ctx, conflict.draft, source); contentErr == nil {
 			return nil
 		}
 		t.unlisted.addUsage(0, -size)
 	}
 	var err error
-	if conflict.file, err = writeSpoolFile(ctx, t.SpoolDirectory, conflict.draft, nil); err != nil {
+	if conflict.file, err = t.writeSpoolFile(ctx, conflict.draft, nil); err != nil {
 		return err
 	}
 	return contentErr

@@ -28,11 +28,12 @@ type Credentials struct {
 	Name string
 	Role rpc.Role
 
-	authorityKey ed25519.PublicKey
-	key          ed25519.PrivateKey
-	certificate  atomic.Pointer[tls.Certificate]
-	revokedKeys  sync.Map      // a set of public keys, as strings
-	formatLevel  atomic.Uint32 // the cluster's, or zero for level 1
+	authorityKey         ed25519.PublicKey
+	key                  ed25519.PrivateKey
+	certificate          atomic.Pointer[tls.Certificate]
+	revokedKeys          sync.Map      // a set of public keys, as strings
+	formatLevel          atomic.Uint32 // the cluster's, or zero for level 1
+	isEncryptionRequired atomic.Bool
 }
 
 var _ rpc.Credentials = (*Credentials)(nil)
@@ -147,3 +148,11 @@ func ForbidsStorage(certificate *x509.Certificate) bool {
 
 // ForbidsStorage reports whether the current certificate is limited to peers without storage.
 func (c *Credentials) ForbidsStorage() bool { return ForbidsStorage(c.GetCertificate().Leaf) }
+
+// IsEncryptionRequired reports whether this node knows that the cluster's peers must encrypt their disks.
+func (c *Credentials) IsEncryptionRequired() bool { return c.isEncryptionRequired.Load() }
+
+// RequireEncryption records that permanently.
+func (c *Credentials) RequireEncryption() (hasChanged bool) {
+	return !c.isEncryptionRequired.Swap(true)
+}

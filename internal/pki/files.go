@@ -24,6 +24,7 @@ var (
 	authorityKeyFile       = pemFile{"authority.key", "PRIVATE KEY"}
 	nodeKeyFile            = pemFile{"node.key", "PRIVATE KEY"}
 	certificateFile        = pemFile{"node.crt", "CERTIFICATE"}
+	encryptionMarkFile     = pemFile{"encryption.required", "PUMALO ENCRYPTION REQUIRED"}
 )
 
 func (f pemFile) write(directory string, data []byte) error {
@@ -112,6 +113,11 @@ func (c *Credentials) Save(directory string) error {
 	if err := getRevokedKeysFile(c.GetFormatLevel()).write(directory, slices.Concat(c.ListRevokedKeys()...)); err != nil {
 		return err
 	}
+	if c.IsEncryptionRequired() {
+		if err := encryptionMarkFile.write(directory, nil); err != nil {
+			return err
+		}
+	}
 	return certificateFile.write(directory, c.GetCertificate().Leaf.Raw)
 }
 
@@ -138,6 +144,9 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, err
 	}
 	credentials.RaiseFormatLevel(formatLevel)
+	if _, err := os.Stat(filepath.Join(directory, encryptionMarkFile.name)); err == nil {
+		credentials.RequireEncryption()
+	}
 	credentials.AddRevokedKeys(slices.Collect(slices.Chunk(revokedKeys, ed25519.PublicKeySize)))
 	return credentials, nil
 }

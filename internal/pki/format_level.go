@@ -3,7 +3,7 @@ package pki
 import "fmt"
 
 // MaxFormatLevel is the highest format level of a cluster that this release can join.
-const MaxFormatLevel = 5
+const MaxFormatLevel = 6
 
 // GetFormatLevel returns the cluster's format level, as far as this node knows it. It never falls.
 func (c *Credentials) GetFormatLevel() uint32 { return max(c.formatLevel.Load(), 1) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -53,6 +54,8 @@ type Config struct {
 	Directory string // for the bucket states
 	// TemporaryDirectory, which may be empty, is on the operating system's disk and takes the local copies of large uploads.
 	TemporaryDirectory string
+	// DiskKey, which may be nil, encrypts those copies.
+	DiskKey *encryption.DiskKey
 
 	// BucketBits is the length of the hash prefix that selects a bucket. It must be equal on all peers.
 	BucketBits int

@@ -136,7 +136,7 @@ func New(config Config) (s *Service, err error) {
 	s.uploader = upload.New(upload.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator, Replicas: s.replicas,
 		Cache: config.Cache, AlwaysOn: s.directory, Pending: pending, Metrics: metrics, GetBlock: s.fetcher.Get,
-		ResolveMembers: s.placer.ResolveMembers, TemporaryDirectory: config.TemporaryDirectory, AllowsIndirectCopies: config.AllowsIndirectCopies,
+		ResolveMembers: s.placer.ResolveMembers, TemporaryDirectory: config.TemporaryDirectory, DiskKey: config.DiskKey, AllowsIndirectCopies: config.AllowsIndirectCopies,
 		Throttle: s.throttle, GetStoreUsage: config.Store.GetUsage,
 	})
 	s.copier = reconcile.New(reconcile.Config{

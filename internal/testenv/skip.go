@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // StrictVariable turns a missing prerequisite into a failure unless it is empty. .ci/run sets it.
@@ -37,6 +39,14 @@ func RequireRoot(t testing.TB) {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		SkipMissing(t, "the test needs root")
+	}
+}
+
+// RequireKeyring calls SkipOptional unless this process may use the kernel's keyring, which a container may not.
+func RequireKeyring(t testing.TB) {
+	t.Helper()
+	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_USER_KEYRING, true); err != nil {
+		SkipOptional(t, "the test needs the kernel's keyring: %v", err)
 	}
 }
 

@@ -17,6 +17,9 @@ import (
 )
 
 func (f *fixture) injectError(op errorfs.Op) error {
+	if onOperation := f.onOperation.Load(); onOperation != nil {
+		(*onOperation)()
+	}
 	if op.Kind == errorfs.OpFileSyncData && f.failSyncs.Load() || op.Kind == errorfs.OpFileReadAt && f.failReads.Load() {
 		return syscall.EIO
 	}

@@ -76,13 +76,13 @@ func (s *Store) dropUnreadableSegments() error {
 	})
 }
 
-// selectVictims returns the segments that are a quarter garbage, and the small ones if there are many.
+// selectVictims returns the segments that are a quarter garbage or still plaintext, and the small ones if there are many.
 func (s *Store) selectVictims() (victims []*segment) {
 	_ = s.runLocked(shared, func() error { // a closed store has no victims
 		var small []*segment
 		for _, candidate := range s.segments {
 			switch diskBytes := candidate.getDiskBytes(); {
-			case candidate.liveBytes*4 <= diskBytes*3, candidate.mustRewrite:
+			case candidate.liveBytes*4 <= diskBytes*3, candidate.mustRewrite, s.needsEncryption(candidate):
 				victims = append(victims, candidate)
 			case candidate != s.active && diskBytes < s.getSegmentSizeLimit()/16 && candidate.entryCount < maxSegmentEntries/4:
 				small = append(small, candidate)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -65,6 +66,7 @@ func getPrefix(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 type segment struct {
 	number uint32
 	file   vfs.File
+	cipher *encryption.Cipher // of what follows the header of each fragment
 	// end is the offset of the next fragment or, in a sealed segment, of the entries.
 	end        int64
 	entryCount int
@@ -84,6 +86,10 @@ type segment struct {
 }
 
 func (s *segment) getName() string { return fmt.Sprintf("%010d", s.number) }
+
+func (s *segment) getFileName(suffix string) string {
+	return s.getName() + s.cipher.GetLabel() + suffix
+}
 
 func (s *segment) getDiskBytes() int64 { return s.end + int64(s.entryCount)*entrySize }
 
@@ -176,11 +182,12 @@ func classifyReadError(err error) error {
 	return fmt.Errorf("%w: %w", errReadFailed, err)
 }
 
-func readFragment(reader io.ReaderAt, e entry) (fragment.Fragment, error) {
+func (s *segment) readFragment(reader io.ReaderAt, e entry) (fragment.Fragment, error) {
 	data := make([]byte, e.GetSize())
 	if length, err := reader.ReadAt(data, int64(e.offset)); length < len(data) {
 		return fragment.Fragment{}, classifyReadError(err)
 	}
+	s.decryptFragment(data, e.Header, int64(e.offset))
 	f, err := fragment.Parse(data)
 	if err == nil && f.Header != e.Header {
 		err = errkind.Corrupt.Errorf("offset %d has fragment %d of block %s, expected %d of %s", e.offset, f.Index, f.Hash, e.Index, e.Hash)
@@ -244,6 +251,7 @@ func (s *segment) scanFragments(fileSize int64) error {
 		if err == nil && readErr == nil {
 			data = make([]byte, h.GetSize())
 			_, readErr = io.ReadFull(reader, data)
+			s.decryptFragment(data, h, s.end)
 			_, err = fragment.Parse(data)
 		}
 		if readErr != nil && errors.Is(classifyReadError(readErr), errReadFailed) {

@@ -26,6 +26,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -47,7 +48,9 @@ type Config struct {
 	BucketBits int
 	// Capacity is the peer's capacity in bytes. It only scales the segments.
 	Capacity int64
-	Logger   *slog.Logger
+	// DiskKey, which may be nil, encrypts the fragments. StartEncryption must follow when it is set after Open.
+	DiskKey *encryption.DiskKey
+	Logger  *slog.Logger
 }
 
 // Set names the fragments of a bucket's blocks that have one width and index.
@@ -123,7 +126,11 @@ func (s *Store) recoverSegments() error {
 		}
 		// A deletion file that has outlived its segment must not apply to a later one.
 		s.lastSegmentNumber = max(s.lastSegmentNumber, uint32(number))
-		if recovered := (&segment{number: uint32(number)}); name == recovered.getName()+segmentSuffix {
+		recovered := &segment{number: uint32(number)}
+		if recovered.cipher, err = s.config.DiskKey.OpenCipher(name); err != nil {
+			return err
+		}
+		if name == recovered.getFileName(segmentSuffix) {
 			if err := s.recoverSegment(recovered); err != nil {
 				s.config.Logger.Warn("ignoring an unreadable fragment segment", "file", name, "error", err)
 			}
@@ -170,7 +177,7 @@ func (s *Store) Close() (err error) {
 }
 
 func (s *Store) getPath(owner *segment, suffix string) string {
-	return s.config.FS.PathJoin(s.config.Directory, owner.getName()+suffix)
+	return s.config.FS.PathJoin(s.config.Directory, owner.getFileName(suffix))
 }
 
 // runLocked calls run with s.lock held at the given weight.
@@ -407,9 +414,9 @@ func (s *Store) readLocations(locations []location, isDirect bool) (fragments []
 		if isDirect {
 			reader = atomicfile.NewDirectReader(l.segment.file)
 		}
-		f, err := readFragment(reader, l.entry)
+		f, err := l.segment.readFragment(reader, l.entry)
 		if err != nil {
-			f, err = readFragment(atomicfile.NewDirectReader(l.segment.file), l.entry) // a transient error must not drop an intact fragment
+			f, err = l.segment.readFragment(atomicfile.NewDirectReader(l.segment.file), l.entry) // a transient error must not drop an intact fragment
 		}
 		switch {
 		case err != nil && !s.isDamage(l.segment, err):

@@ -20,6 +20,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -32,10 +33,13 @@ type fixture struct {
 	*fragmentstore.Store
 	t      *testing.T
 	disk   *vfs.MemFS
+	key    encryption.DiskKey
 	random *rand.Rand
 	model  map[fragment.Header]bool
 
 	failSyncs, failReads atomic.Bool // of segments
+	// onOperation, if set, runs before each disk operation.
+	onOperation atomic.Pointer[func()]
 }
 
 func runWithFixture(t *testing.T, seed uint64, test func(*testing.T, *fixture)) {
@@ -49,7 +53,8 @@ func runWithFixture(t *testing.T, seed uint64, test func(*testing.T, *fixture)) 
 
 func (f *fixture) open() {
 	var err error
-	f.Store, err = fragmentstore.Open(fragmentstore.Config{FS: errorfs.Wrap(f.disk, errorfs.InjectorFunc(f.injectError)), Directory: "archive", BucketBits: bucketBits, Capacity: 2 << 20})
+	f.Store, err = fragmentstore.Open(fragmentstore.Config{FS: errorfs.Wrap(f.disk, errorfs.InjectorFunc(f.injectError)), Directory: "archive", BucketBits: bucketBits, Capacity: 2 << 20,
+		DiskKey: &f.key})
 	require.NoError(f.t, err)
 }
 

@@ -47,12 +47,8 @@ func (s *Store) appendFragments(fragments []fragment.Fragment) error {
 	if err := s.prepareActiveSegment(); err != nil {
 		return fmt.Errorf("create a segment in %s: %w", s.config.Directory, err)
 	}
-	encoded := make([][]byte, len(fragments))
-	for index, f := range fragments {
-		encoded[index] = f.Encoded
-	}
 	s.changeSignal.Notify()
-	if _, err := s.active.file.WriteAt(slices.Concat(encoded...), s.active.end); err != nil {
+	if _, err := s.active.file.WriteAt(s.active.encodeFragments(fragments), s.active.end); err != nil {
 		return fmt.Errorf("write segment %s: %w", s.active.getName(), err)
 	}
 	for _, f := range fragments {
@@ -67,14 +63,15 @@ func (s *Store) getSegmentSizeLimit() int64 {
 }
 
 func (s *Store) prepareActiveSegment() (err error) {
-	if s.active != nil && (s.active.syncError != nil || s.active.end >= s.getSegmentSizeLimit() || s.active.entryCount >= maxSegmentEntries) {
+	if s.active != nil && (s.active.syncError != nil || s.needsEncryption(s.active) ||
+		s.active.end >= s.getSegmentSizeLimit() || s.active.entryCount >= maxSegmentEntries) {
 		s.sealSegment(s.active)
 	}
 	if s.active != nil {
 		return nil
 	}
 	s.lastSegmentNumber++
-	created := &segment{number: s.lastSegmentNumber}
+	created := &segment{number: s.lastSegmentNumber, cipher: s.config.DiskKey.NewCipher()}
 	if created.file, err = s.config.FS.Create(s.getPath(created, segmentSuffix), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}

@@ -327,15 +327,16 @@ func (x *RingMember) GetAddress() string {
 }
 
 type EnrollResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Certificate      []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	AuthorityKeySeed []byte                 `protobuf:"bytes,2,opt,name=authority_key_seed,json=authorityKeySeed,proto3" json:"authority_key_seed,omitempty"` // only for a ring member
-	RingMembers      []*RingMember          `protobuf:"bytes,3,rep,name=ring_members,json=ringMembers,proto3" json:"ring_members,omitempty"`
-	BucketBits       uint32                 `protobuf:"varint,4,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
-	AllowSameMachine bool                   `protobuf:"varint,5,opt,name=allow_same_machine,json=allowSameMachine,proto3" json:"allow_same_machine,omitempty"`
-	FormatLevel      uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // the cluster's; absent means 1
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Certificate          []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	AuthorityKeySeed     []byte                 `protobuf:"bytes,2,opt,name=authority_key_seed,json=authorityKeySeed,proto3" json:"authority_key_seed,omitempty"` // only for a ring member
+	RingMembers          []*RingMember          `protobuf:"bytes,3,rep,name=ring_members,json=ringMembers,proto3" json:"ring_members,omitempty"`
+	BucketBits           uint32                 `protobuf:"varint,4,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
+	AllowSameMachine     bool                   `protobuf:"varint,5,opt,name=allow_same_machine,json=allowSameMachine,proto3" json:"allow_same_machine,omitempty"`
+	FormatLevel          uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`                               // the cluster's; absent means 1
+	IsEncryptionRequired bool                   `protobuf:"varint,20,opt,name=is_encryption_required,json=isEncryptionRequired,proto3" json:"is_encryption_required,omitempty"` // peers must encrypt their disks
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *EnrollResponse) Reset() {
@@ -410,6 +411,13 @@ func (x *EnrollResponse) GetFormatLevel() uint32 {
 	return 0
 }
 
+func (x *EnrollResponse) GetIsEncryptionRequired() bool {
+	if x != nil {
+		return x.IsEncryptionRequired
+	}
+	return false
+}
+
 type CheckInRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Address               string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -417,8 +425,9 @@ type CheckInRequest struct {
 	IsRequestingBootstrap bool                   `protobuf:"varint,3,opt,name=is_requesting_bootstrap,json=isRequestingBootstrap,proto3" json:"is_requesting_bootstrap,omitempty"`
 	FormatLevel           uint32                 `protobuf:"varint,4,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollRequest
 	IsStorageless         bool                   `protobuf:"varint,10,opt,name=is_storageless,json=isStorageless,proto3" json:"is_storageless,omitempty"`
-	LifetimeSeconds       uint32                 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`         // as in EnrollRequest
-	ExpiryUnixSeconds     int64                  `protobuf:"varint,12,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"` // of the newest certificate of a peer without storage; a connection keeps an older one
+	LifetimeSeconds       uint32                 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`                  // as in EnrollRequest
+	ExpiryUnixSeconds     int64                  `protobuf:"varint,12,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`          // of the newest certificate of a peer without storage; a connection keeps an older one
+	IsEncryptionRequired  bool                   `protobuf:"varint,20,opt,name=is_encryption_required,json=isEncryptionRequired,proto3" json:"is_encryption_required,omitempty"` // as far as the peer knows; a restored ring may have lost the setting
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -502,17 +511,25 @@ func (x *CheckInRequest) GetExpiryUnixSeconds() int64 {
 	return 0
 }
 
+func (x *CheckInRequest) GetIsEncryptionRequired() bool {
+	if x != nil {
+		return x.IsEncryptionRequired
+	}
+	return false
+}
+
 type CheckInResponse struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	RevokedKeys        [][]byte               `protobuf:"bytes,1,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
-	IsCurrent          bool                   `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"` // the member has recently read the revocations from a ring majority
-	SeedAddresses      []string               `protobuf:"bytes,3,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty"`
-	MayBootstrap       bool                   `protobuf:"varint,4,opt,name=may_bootstrap,json=mayBootstrap,proto3" json:"may_bootstrap,omitempty"`
-	RenewedCertificate []byte                 `protobuf:"bytes,5,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
-	FormatLevel        uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollResponse
-	BucketBits         uint32                 `protobuf:"varint,7,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`    // the member's setting; absent from an earlier release
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RevokedKeys          [][]byte               `protobuf:"bytes,1,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	IsCurrent            bool                   `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"` // the member has recently read the revocations from a ring majority
+	SeedAddresses        []string               `protobuf:"bytes,3,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty"`
+	MayBootstrap         bool                   `protobuf:"varint,4,opt,name=may_bootstrap,json=mayBootstrap,proto3" json:"may_bootstrap,omitempty"`
+	RenewedCertificate   []byte                 `protobuf:"bytes,5,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
+	FormatLevel          uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`                               // as in EnrollResponse
+	BucketBits           uint32                 `protobuf:"varint,7,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`                                  // the member's setting; absent from an earlier release
+	IsEncryptionRequired bool                   `protobuf:"varint,20,opt,name=is_encryption_required,json=isEncryptionRequired,proto3" json:"is_encryption_required,omitempty"` // as in EnrollResponse
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CheckInResponse) Reset() {
@@ -594,6 +611,109 @@ func (x *CheckInResponse) GetBucketBits() uint32 {
 	return 0
 }
 
+func (x *CheckInResponse) GetIsEncryptionRequired() bool {
+	if x != nil {
+		return x.IsEncryptionRequired
+	}
+	return false
+}
+
+type DiskKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WrappedKey    []byte                 `protobuf:"bytes,1,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"` // empty for a new key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskKeyRequest) Reset() {
+	*x = DiskKeyRequest{}
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskKeyRequest) ProtoMessage() {}
+
+func (x *DiskKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskKeyRequest.ProtoReflect.Descriptor instead.
+func (*DiskKeyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DiskKeyRequest) GetWrappedKey() []byte {
+	if x != nil {
+		return x.WrappedKey
+	}
+	return nil
+}
+
+type DiskKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	WrappedKey    []byte                 `protobuf:"bytes,2,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskKeyResponse) Reset() {
+	*x = DiskKeyResponse{}
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskKeyResponse) ProtoMessage() {}
+
+func (x *DiskKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskKeyResponse.ProtoReflect.Descriptor instead.
+func (*DiskKeyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiskKeyResponse) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DiskKeyResponse) GetWrappedKey() []byte {
+	if x != nil {
+		return x.WrappedKey
+	}
+	return nil
+}
+
 var File_internal_enrollment_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
@@ -623,7 +743,7 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"RingMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x94\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xca\x02\n" +
 	"\x0eEnrollResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12,\n" +
 	"\x12authority_key_seed\x18\x02 \x01(\fR\x10authorityKeySeed\x12@\n" +
@@ -631,7 +751,8 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\vbucket_bits\x18\x04 \x01(\rR\n" +
 	"bucketBits\x12,\n" +
 	"\x12allow_same_machine\x18\x05 \x01(\bR\x10allowSameMachine\x12!\n" +
-	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\"\xab\x02\n" +
+	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\x124\n" +
+	"\x16is_encryption_required\x18\x14 \x01(\bR\x14isEncryptionRequired\"\xe1\x02\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\ris_in_overlay\x18\x02 \x01(\bR\visInOverlay\x126\n" +
@@ -640,7 +761,8 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0eis_storageless\x18\n" +
 	" \x01(\bR\risStorageless\x12)\n" +
 	"\x10lifetime_seconds\x18\v \x01(\rR\x0flifetimeSeconds\x12.\n" +
-	"\x13expiry_unix_seconds\x18\f \x01(\x03R\x11expiryUnixSeconds\"\x94\x02\n" +
+	"\x13expiry_unix_seconds\x18\f \x01(\x03R\x11expiryUnixSeconds\x124\n" +
+	"\x16is_encryption_required\x18\x14 \x01(\bR\x14isEncryptionRequired\"\xca\x02\n" +
 	"\x0fCheckInResponse\x12!\n" +
 	"\frevoked_keys\x18\x01 \x03(\fR\vrevokedKeys\x12\x1d\n" +
 	"\n" +
@@ -650,7 +772,15 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x13renewed_certificate\x18\x05 \x01(\fR\x12renewedCertificate\x12!\n" +
 	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\x12\x1f\n" +
 	"\vbucket_bits\x18\a \x01(\rR\n" +
-	"bucketBitsB;Z9github.com/pumalo/pumalo/internal/enrollment/enrollmentpbb\x06proto3"
+	"bucketBits\x124\n" +
+	"\x16is_encryption_required\x18\x14 \x01(\bR\x14isEncryptionRequired\"1\n" +
+	"\x0eDiskKeyRequest\x12\x1f\n" +
+	"\vwrapped_key\x18\x01 \x01(\fR\n" +
+	"wrappedKey\"D\n" +
+	"\x0fDiskKeyResponse\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
+	"\vwrapped_key\x18\x02 \x01(\fR\n" +
+	"wrappedKeyB;Z9github.com/pumalo/pumalo/internal/enrollment/enrollmentpbb\x06proto3"
 
 var (
 	file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescOnce sync.Once
@@ -664,7 +794,7 @@ func file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP() []byte
 	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_enrollment_enrollmentpb_enrollment_proto_goTypes = []any{
 	(*Enrollment)(nil),      // 0: pumalo.enrollment.Enrollment
 	(*Presence)(nil),        // 1: pumalo.enrollment.Presence
@@ -674,6 +804,8 @@ var file_internal_enrollment_enrollmentpb_enrollment_proto_goTypes = []any{
 	(*EnrollResponse)(nil),  // 5: pumalo.enrollment.EnrollResponse
 	(*CheckInRequest)(nil),  // 6: pumalo.enrollment.CheckInRequest
 	(*CheckInResponse)(nil), // 7: pumalo.enrollment.CheckInResponse
+	(*DiskKeyRequest)(nil),  // 8: pumalo.enrollment.DiskKeyRequest
+	(*DiskKeyResponse)(nil), // 9: pumalo.enrollment.DiskKeyResponse
 }
 var file_internal_enrollment_enrollmentpb_enrollment_proto_depIdxs = []int32{
 	4, // 0: pumalo.enrollment.EnrollResponse.ring_members:type_name -> pumalo.enrollment.RingMember
@@ -695,7 +827,7 @@ func file_internal_enrollment_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc), len(file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

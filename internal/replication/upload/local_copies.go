@@ -1,11 +1,14 @@
 package upload
 
 import (
+	"encoding/binary"
 	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/blockbuffer"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -24,12 +27,18 @@ type localCopies struct {
 	memoryBytes int64
 	// file has no name, and is never synced: a restart ends the upload.
 	file      *os.File
+	cipher    *encryption.Cipher // of the blocks that are added now; nil until the peer has a key
 	fileBytes int64
 	inFile    map[id.Hash]fileRange
 	isClosed  bool
 }
 
-type fileRange struct{ offset, length int64 }
+type fileRange struct {
+	offset, length int64
+	cipher         *encryption.Cipher
+}
+
+func getTweak(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // addBlock reports false if the block needs a copy, and neither memory nor disk has space.
 func (c *localCopies) addBlock(uploader *Uploader, hash id.Hash, data []byte) bool {
@@ -56,10 +65,18 @@ func (c *localCopies) addBlock(uploader *Uploader, hash id.Hash, data []byte) bo
 		}
 		c.file, c.inFile = file, map[id.Hash]fileRange{}
 	}
+	if c.cipher == nil {
+		c.cipher = uploader.DiskKey.NewCipher()
+	}
+	if c.cipher != nil {
+		encrypted, buffer := blockbuffer.Allocate(len(data))
+		defer buffer.Release()
+		data = c.cipher.AppendEncrypted(encrypted[:0], data, c.fileBytes, getTweak(hash))
+	}
 	if _, err := c.file.WriteAt(data, c.fileBytes); err != nil {
 		return false
 	}
-	c.inFile[hash], c.fileBytes = fileRange{c.fileBytes, int64(len(data))}, c.fileBytes+int64(len(data))
+	c.inFile[hash], c.fileBytes = fileRange{c.fileBytes, int64(len(data)), c.cipher}, c.fileBytes+int64(len(data))
 	return true
 }
 
@@ -72,7 +89,8 @@ func (c *localCopies) getBlock(hash id.Hash) []byte {
 		return c.inMemory[hash]
 	}
 	data := make([]byte, stored.length)
-	if _, err := c.file.ReadAt(data, stored.offset); err != nil || id.HashBlock(data) != hash {
+	_, err := c.file.ReadAt(data, stored.offset)
+	if stored.cipher.Decrypt(data, stored.offset, getTweak(hash)); err != nil || id.HashBlock(data) != hash {
 		return nil
 	}
 	return data

@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -51,6 +52,8 @@ type Config struct {
 	GetStoreUsage func() blockstore.Usage
 	// TemporaryDirectory takes the local copies of large uploads. If it is empty, they have none.
 	TemporaryDirectory string
+	// DiskKey, which may be nil, encrypts those copies.
+	DiskKey *encryption.DiskKey
 }
 
 // Uploader has the state that a peer's uploads share. It is safe for concurrent use.
