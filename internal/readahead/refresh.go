@@ -2,6 +2,7 @@ package readahead
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -43,14 +44,14 @@ func (t *task) refreshAfter(missed *item) {
 	go t.refreshItems(t.usedItems[start:t.refreshEnd], missed, t.forgetCount)
 }
 
-// refreshItems ignores failures, which the call that needs an entry reports. The task itself loads missed.
+// refreshItems ignores failures, which the call that needs an entry reports.
 func (t *task) refreshItems(window []*item, missed *item, forgetCount int) {
 	ctx, cancel := context.WithTimeout(t.lifetime, loadTimeout)
 	defer cancel()
 	outdated := sliceutil.Filter(window, func(used *item) bool { return !t.source.IsPreloaded(0, used.identity) })
 	var identities []id.Identity
 	t.updateUnlessForgotten(forgetCount, func() {
-		if t.directories[missed.identity] != nil {
+		if slices.ContainsFunc(outdated, func(used *item) bool { return used.parent != nil && &used.parent.item == missed }) { // Its entries name the replacements.
 			identities = append(identities, missed.identity)
 		}
 		for _, used := range outdated {
