@@ -61,8 +61,8 @@ type budget struct {
 	maxAheadBytes int64
 	// earlierBytes is the part of earnedBytes from before the current load.
 	earnedBytes, earlierBytes int64
-	// settledBytes of earlierBytes have paid for the predictions that earlier loads left unused.
-	settledBytes int64
+	// earlierUnusedBytes is what earlier loads had left unused when the current one began.
+	earlierUnusedBytes int64
 	// backedBytes is what other tasks suggest that this one reads in all.
 	backedBytes int64
 	// hitBytes weighs the predictions that were used, and refundedBytes is what they had been charged.
@@ -87,7 +87,7 @@ type charge struct {
 
 func (b *budget) getAllowance() int64 {
 	limit := max(maxStartAllowance, min(b.backedBytes/denseDivisor, maxBackedAllowance))
-	return max(b.earnedBytes, b.earlierBytes+min(initialAllowance+allowancePerHit*b.hitBytes, limit))
+	return max(b.earnedBytes, max(b.earlierBytes, b.getSettledBytes())+min(initialAllowance+allowancePerHit*b.hitBytes, limit))
 }
 
 // isBacked reports whether other tasks have raised the allowance.
@@ -101,8 +101,11 @@ func (b *budget) beginLoad() {
 
 // settleEarlierLoads keeps their waste from filling the shares of the less confident predictions for good.
 func (b *budget) settleEarlierLoads() {
-	b.earlierBytes, b.settledBytes = b.earnedBytes, min(b.unusedBytes, b.earnedBytes)
+	b.earlierBytes, b.earlierUnusedBytes = b.earnedBytes, b.unusedBytes
 }
+
+// getSettledBytes returns the part of earlierUnusedBytes that has been earned. That grows while an earlier load is still running.
+func (b *budget) getSettledBytes() int64 { return min(b.earlierUnusedBytes, b.earnedBytes) }
 
 func (b *budget) getAheadBytes() int64 { return b.unusedBytes - b.expiredBytes + b.localBytes }
 
@@ -112,7 +115,7 @@ func (b *budget) getRoom(level confidence) int64 { return b.getRoomAfterRefund(l
 // getRoomAfterRefund is getRoom once the task has used refundBytes of its predictions.
 func (b *budget) getRoomAfterRefund(level confidence, refundBytes int64) int64 {
 	getShare := func(byteCount int64) int64 { return byteCount / int64(confidenceStream) * int64(level) }
-	settledBytes := min(b.settledBytes, b.unusedBytes)
+	settledBytes := min(b.getSettledBytes(), b.unusedBytes)
 	return max(min(getShare(b.getAllowance()-settledBytes)+settledBytes-b.unusedBytes, getShare(b.maxAheadBytes)-b.getAheadBytes())+refundBytes, 0)
 }
 

@@ -39,3 +39,27 @@ func TestLoadThatFollowsAWastefulOneIsPredicted(t *testing.T) {
 		assert.Less(t, missedShare, 0.1)
 	})
 }
+
+// The first load has wasted its allowance on small textures, and earns that only with its caches.
+func TestLoadThatOverlapsAnotherGetsItsAllowanceAsThatEnds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first, second := f.addProductionShot("/shots/a", shotLayouts["by kind"]), f.addProductionShot("/shots/b", shotLayouts["by kind"])
+		readLayers := func(shot productionShot) {
+			f.predictor.RecordProfile(f.caller.TaskKey, 180*miB)
+			f.listFilesWithOtherTiles(shot.layers)
+			f.listTexturesWithVaryingTiles(shot.textures)
+			f.readFilesOnThreads(shot.layers, 4)
+		}
+		readLayers(first)
+		f.readTiles(first.textures, 4)
+		readLayers(second)
+		f.listFiles(first.caches[:5])
+		f.readFilesOnThreads(first.caches[:5], 4)
+		f.missedReadCount = 0
+		f.readTiles(second.textures, 4)
+		t.Logf("%d of %d reads were missed", f.missedReadCount, 9*len(second.textures))
+		assert.Less(t, f.missedReadCount, 1100)
+		f.readFilesOnThreads(second.caches[:5], 4)
+		f.requireShares(maxWastedShare, 0.25)
+	})
+}
