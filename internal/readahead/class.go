@@ -29,12 +29,18 @@ func getSuffix(name string) string { return path.Ext(strings.TrimRight(name, ".0
 type class struct {
 	files []*file
 	runs  []*stream
-	// The planner has proposed unopenedBytes of files that the task has not opened, and openedBytes of others.
-	unopenedBytes, openedBytes int64
+	classUse
 
 	// cached is the result of getPattern, unless isChanged.
 	cached    pattern
 	isChanged bool
+}
+
+// classUse is the evidence of which files of a class the current load opens.
+type classUse struct {
+	// The planner has proposed unopenedBytes of files that the task has not opened, and openedBytes of others.
+	unopenedBytes, openedBytes int64
+	isOpened                   bool
 }
 
 // pattern is the median of how the files of a class are read.

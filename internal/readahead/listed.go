@@ -83,6 +83,9 @@ func (p *Predictor) GetRoom(key TaskKey) (room int64) {
 func (p *Predictor) RecordProfile(key TaskKey, expectedBytes int64) {
 	p.updateTask(key, func(t *task) {
 		t.settleEarlierLoads()
+		for _, c := range t.classes {
+			c.classUse = classUse{}
+		}
 		t.expectedBytes = max(t.expectedBytes, expectedBytes)
 	})
 }
@@ -232,8 +235,17 @@ func (p *plan) planPendingFiles(maxTiledCount int) {
 	for ; len(p.pendingFiles) > 0; p.pendingFiles = p.pendingFiles[1:] {
 		next := p.pendingFiles[0]
 		if next.precedingTiledCount-p.openedTiledCount > maxTiledCount ||
-			next.isWhole && !p.proposeStart(next.file, next.getSize(), confidenceHigh) || !next.isWhole && !p.proposeData(next.file, confidenceHigh) {
+			next.isWhole && !p.proposeWholeFile(next.file) || !next.isWhole && !p.proposeData(next.file, confidenceHigh) {
 			return
 		}
 	}
+}
+
+// proposeWholeFile reports false if a part of the listed f is left. Once the task reads files of its class, a wrong one would delay those.
+func (p *plan) proposeWholeFile(f *file) bool {
+	length := f.getSize()
+	if f.readBytes == 0 && f.class.isOpened {
+		length = p.limitToClassWindow(f, length)
+	}
+	return p.proposeStart(f, length, confidenceHigh) && length == f.getSize()
 }

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -200,4 +201,28 @@ func TestOneSequentialRunLeavesAClassTiled(t *testing.T) {
 		t.Logf("%d of %d reads were missed", f.missedReadCount, 9*len(shot.textures))
 		assert.Less(t, f.missedReadCount, 1100)
 	})
+}
+
+// The link limits a task while it reads caches, so each wrong byte then delays it.
+func TestListedCachesStopOnceATaskReadsOthers(t *testing.T) {
+	for name, readIndex := range map[string]int{"other caches": 0, "the listed caches": 15} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				shot := f.addProductionShot("/shot", shotLayouts["by kind"])
+				f.listFiles(shot.layers)
+				f.listTexturesWithVaryingTiles(shot.textures)
+				f.listFiles(shot.caches[15:])
+				f.readFilesOnThreads(shot.layers, 4)
+				f.readTiles(shot.textures, 4)
+				unreadBytes, missedBytes := f.unreadBytes, f.missedBytes
+				f.readFilesOnThreads(shot.caches[readIndex:readIndex+5], 1)
+				synctest.Wait()
+				t.Logf("during the caches: %d MiB wasted, %d KiB missed", (f.unreadBytes-unreadBytes)/miB, (f.missedBytes-missedBytes)/kiB)
+				assert.Less(t, f.unreadBytes-unreadBytes, int64(2*minClassWindow))
+				if readIndex > 0 {
+					assert.Zero(t, f.missedBytes-missedBytes)
+				}
+			})
+		})
+	}
 }

@@ -430,6 +430,7 @@ func (t *task) recordFirstRead(f *file) {
 		t.openedTiledCount, t.settledFileCount = t.openedTiledCount+1, 0
 	}
 	f.class.unopenedBytes, f.class.openedBytes = f.class.unopenedBytes-f.proposedLength, f.class.openedBytes+f.proposedLength
+	f.class.isOpened = true
 	if f.proposedLength = 0; !f.isWritten {
 		t.readFileCount++
 		t.moveWalk(&f.item, t.readFileCount == 1 || f.hasDataBlocks() && len(f.unread) == 0 && !f.hasLocalRanges)

@@ -394,10 +394,15 @@ func (p *plan) proposeData(f *file, level confidence) bool {
 	if p.isNextKind && !f.class.getPattern().isKnown && f.getSize() <= maxNextKindFileSize {
 		length = f.getSize()
 	}
-	if length > minSequentialBytes && p.isScattered {
-		length = min(length, f.proposedLength+roundDownToBlock(minClassWindow+2*f.class.openedBytes-f.class.unopenedBytes))
+	return p.proposeStart(f, p.limitToClassWindow(f, length), level)
+}
+
+// limitToClassWindow returns how much of the first length bytes of the unopened f may be proposed.
+func (p *plan) limitToClassWindow(f *file, length int64) int64 {
+	if length <= minSequentialBytes || !p.isScattered {
+		return length
 	}
-	return p.proposeStart(f, length, level)
+	return min(length, f.proposedLength+roundDownToBlock(minClassWindow+f.class.openedBytes-f.class.unopenedBytes))
 }
 
 // proposeStart proposes the first length bytes of a file that the task has not opened. It reports false if room is lacking.
