@@ -11,11 +11,10 @@ import (
 const (
 	// maxDiskReadaheadBytes is the distance beyond which a block on the local disk is not read into memory.
 	maxDiskReadaheadBytes = 32 << 20
-	// shortDiskReadaheadBytes is that distance for full-size blocks during shortReadaheadDuration after an overflow.
+	// shortDiskReadaheadBytes is that distance for full-size blocks while the windows exceed half of the memory tier.
 	shortDiskReadaheadBytes = 2 << 20
-	shortReadaheadDuration  = 4 * time.Second
-	// The blocks that wait for their readers may take the memory tier's size divided by unreadShareDivisor.
-	unreadShareDivisor = 4
+	// A block that no reader requests counts toward the windows for one to two windowGenerationTime.
+	windowGenerationTime = time.Second
 )
 
 // diskReadahead keeps the windows of all streams together within the memory tier. Otherwise blocks from the local disk are evicted
@@ -24,9 +23,9 @@ type diskReadahead struct {
 	memoryBytes int64
 
 	mu sync.Mutex
-	// unread has the full-size blocks from beyond shortDiskReadaheadBytes that no reader has requested since the last overflow.
-	unread       map[id.Hash]struct{}
-	overflowTime time.Time
+	// current and previous have the full-size blocks from beyond shortDiskReadaheadBytes that no reader has requested yet, admitted or not.
+	current, previous map[id.Hash]struct{}
+	generationStart   time.Time
 }
 
 // admit reports whether a block that is distance bytes ahead of its reader may be read from the local disk now.
@@ -36,23 +35,20 @@ func (r *diskReadahead) admit(request blockslice.Request, distance int64) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if int64(len(r.unread))*blockslice.MaxBlockSize >= r.memoryBytes/unreadShareDivisor {
-		r.unread, r.overflowTime = nil, time.Now()
+	if age := time.Since(r.generationStart); age >= windowGenerationTime {
+		if r.current, r.previous, r.generationStart = map[id.Hash]struct{}{}, r.current, time.Now(); age >= 2*windowGenerationTime {
+			r.previous = nil
+		}
 	}
-	if time.Since(r.overflowTime) < shortReadaheadDuration {
-		return false
-	}
-	if r.unread == nil {
-		r.unread = map[id.Hash]struct{}{}
-	}
-	r.unread[request.Hash] = struct{}{}
-	return true
+	r.current[request.Hash] = struct{}{}
+	return int64(len(r.current)+len(r.previous))*blockslice.MaxBlockSize <= r.memoryBytes/2
 }
 
 func (r *diskReadahead) recordRead(request blockslice.Request) {
 	if request.BlockSize >= blockslice.MaxBlockSize {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.unread, request.Hash)
+		delete(r.current, request.Hash)
+		delete(r.previous, request.Hash)
 	}
 }
