@@ -127,3 +127,26 @@ func TestSeriesOfWrittenDirectoriesIsPredictedWithAFullBudget(t *testing.T) {
 		assert.Zero(t, countPreloaded(output))
 	})
 }
+
+func TestSearchPathThatTheTaskHasJustWrittenIsPredicted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var modules []*fakeNode
+		for index := range 100 {
+			modules = append(modules, f.addFile(fmt.Sprintf("/packages/p%02d/1.0/python/module.py", index), kiB))
+		}
+		f.overwriteFiles(modules[:1], 1)
+		time.Sleep(time.Millisecond)
+		for _, n := range f.byPath {
+			n.Root.ChangeTime = time.Now()
+		}
+		f.missedCount = 0
+		for _, module := range modules {
+			f.lookUp(f.caller, module.parent)
+		}
+		assert.Less(t, f.missedCount, 40, "of 300 directories")
+		assert.Zero(t, countPreloaded(modules))
+		f.missedCount = 0
+		f.readFiles(f.shuffleFiles(modules))
+		assert.Less(t, f.missedCount, 15, "of 100 files")
+	})
+}

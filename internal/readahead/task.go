@@ -141,6 +141,9 @@ type directoryUse struct {
 	burstTime  time.Time
 	// largestChildUseCount is the highest useCount of the enteredChildCount subdirectories that the task has entered.
 	largestChildUseCount, enteredChildCount int
+	// missedChildCount of those were missed in quick succession, until missedChildTime.
+	missedChildCount int
+	missedChildTime  time.Time
 	// enteredNames are the last two of those.
 	enteredNames [2]string
 	// isListedByTask is set once the task has listed it, and wasPredicted if it was loaded before the task entered it.
@@ -307,7 +310,9 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 			t.refreshAfter(&child.item)
 		}
 		if child.enterTime.IsZero() {
-			t.markEntered(child)
+			if t.markEntered(child); !isCached {
+				t.recordMissedChild(d)
+			}
 			t.moveWalk(&child.item, !isCached)
 		}
 		t.markFound(&child.item)

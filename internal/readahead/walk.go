@@ -43,6 +43,8 @@ type walkState struct {
 	position *directory
 	// hasMissed is set once the task has waited for something, before which it needs no walk.
 	hasMissed, hasNewMiss bool
+	// isSearching is set once a directory isSearched.
+	isSearching bool
 	// resumeBytes, if not zero, is the value of refundedBytes at which the last pass is worth repeating.
 	resumeBytes int64
 	// missPosition, if not nil, is a directory in which the task has waited, and which no pass has completed since.
@@ -218,7 +220,7 @@ func (p *plan) addPlan(near *plan) {
 	p.tiledFiles, p.tileRefundBytes = append(p.tiledFiles, near.tiledFiles...), p.tileRefundBytes+near.tileRefundBytes
 }
 
-func (t *task) isOnlyWriting() bool { return t.hasWritten && t.usedFileCount == 0 }
+func (t *task) isOnlyWriting() bool { return t.hasWritten && t.usedFileCount == 0 && !t.isSearching }
 
 // mayWalk is false for a task that only writes, and for one that a profile leads.
 func (t *task) mayWalk() bool {
@@ -301,7 +303,8 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 		p.unusedCount += unloadedDirectoryWeight
 		return
 	}
-	if p.isBeingWritten(d, p.top.enterTime) {
+	mayLoadFiles, mayLoadDirectories := p.selectEntries(d)
+	if !mayLoadFiles && (!mayLoadDirectories || d.node.Root.LinkCount == 2) {
 		return
 	}
 	if !p.requestListing(d) {
@@ -311,7 +314,7 @@ func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
 	if d == p.top {
 		p.isLikely = d.isUsedThroughout() || p.isDense() || p.isExpected(d)
 	}
-	if p.usedFileCount > 0 && (d == p.top || p.isLikely || !d.enterTime.IsZero()) {
+	if mayLoadFiles && p.usedFileCount > 0 && (d == p.top || p.isLikely || !d.enterTime.IsZero()) {
 		p.visitEntries(d, func(entry version.Entry) {
 			if entry.Kind != version.KindDirectory {
 				p.visitFile(d, entry)

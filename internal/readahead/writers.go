@@ -20,6 +20,8 @@ const (
 	maxTrustedSize = 64
 	// It is also enough after a write or a revocation, if the task has just used minLoadFileCount files anywhere.
 	minLoadFileCount = 16
+	// A task that has waited for minSearchedChildCount subdirectories of one, each within maxBurstGap of the last, searches them all.
+	minSearchedChildCount = 8
 	// A file that changed minOverwriteDelay after its directory was not merely created.
 	minOverwriteDelay = 2 * time.Second
 
@@ -81,6 +83,27 @@ func (d *directory) isPartOfLoad(now time.Time) bool {
 		d = d.parent
 	}
 	return d.getBurstCount(now) >= minLoadFileCount
+}
+
+func (d *directory) isSearched() bool { return d.missedChildCount >= minSearchedChildCount }
+
+func (t *task) recordMissedChild(d *directory) {
+	now := time.Now()
+	if !d.isSearched() && now.Sub(d.missedChildTime) > maxBurstGap {
+		d.missedChildCount = 0
+	}
+	d.missedChildCount, d.missedChildTime = d.missedChildCount+1, now
+	t.isSearching = t.isSearching || d.isSearched()
+}
+
+// selectEntries reports which entries of d the walk may load. Along a search path it loads directories even if they are being
+// written, and the files of small ones once the task uses such files.
+func (p *plan) selectEntries(d *directory) (mayLoadFiles, mayLoadDirectories bool) {
+	if !p.isBeingWritten(d, p.top.enterTime) {
+		return true, true
+	}
+	isSearched := p.top.isSearched()
+	return isSearched && d.node.Root.Content.Size <= maxTrustedSize && p.top.getBurstCount(time.Now()) >= minBurstCount, isSearched
 }
 
 // recordHost notes who has changed a directory whose files the task uses.
