@@ -150,3 +150,16 @@ func TestSearchPathThatTheTaskHasJustWrittenIsPredicted(t *testing.T) {
 		assert.Less(t, f.missedCount, 15, "of 100 files")
 	})
 }
+
+func TestWriterThatCreatesDirectoriesIsNotSearching(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.overwriteFiles(f.addFiles("/log", "", 1, kiB), 1)
+		other := f.addFile("/out/other/file", kiB).parent
+		for index := range 4 * minSearchedChildCount {
+			created := f.addNode(fmt.Sprintf("/out/%02d", index), version.KindDirectory, 0)
+			created.parent.Pointer.Version[1]++
+			f.lookUp(f.caller, created)
+		}
+		assert.False(t, other.isPreloaded)
+	})
+}

@@ -141,9 +141,10 @@ type directoryUse struct {
 	burstTime  time.Time
 	// largestChildUseCount is the highest useCount of the enteredChildCount subdirectories that the task has entered.
 	largestChildUseCount, enteredChildCount int
-	// missedChildCount of those were missed in quick succession, until missedChildTime.
-	missedChildCount int
-	missedChildTime  time.Time
+	// missedChildCount of those were missed in quick succession, until missedChildTime, in its missedChildVersion.
+	missedChildCount   int
+	missedChildTime    time.Time
+	missedChildVersion id.Version
 	// enteredNames are the last two of those.
 	enteredNames [2]string
 	// isListedByTask is set once the task has listed it, and wasPredicted if it was loaded before the task entered it.

@@ -87,12 +87,13 @@ func (d *directory) isPartOfLoad(now time.Time) bool {
 
 func (d *directory) isSearched() bool { return d.missedChildCount >= minSearchedChildCount }
 
+// recordMissedChild starts anew when d has changed, because a task also misses the directories that it creates.
 func (t *task) recordMissedChild(d *directory) {
 	now := time.Now()
-	if !d.isSearched() && now.Sub(d.missedChildTime) > maxBurstGap {
+	if !d.isSearched() && (now.Sub(d.missedChildTime) > maxBurstGap || d.missedChildVersion != d.node.Pointer.Version) {
 		d.missedChildCount = 0
 	}
-	d.missedChildCount, d.missedChildTime = d.missedChildCount+1, now
+	d.missedChildCount, d.missedChildTime, d.missedChildVersion = d.missedChildCount+1, now, d.node.Pointer.Version
 	t.isSearching = t.isSearching || d.isSearched()
 }
 
