@@ -113,7 +113,7 @@ func TestFramesFetchNoDirectoryAndRevokeNoLease(t *testing.T) {
 		for peerIndex, peer := range cluster.Namespaces {
 			writers.Go(func() {
 				for index := range framesPerWriter {
-					assert.NoError(t, saveFrame(t.Context(), peer, d.identity, fmt.Sprintf("beauty.%04d.%04d.exr", peerIndex, index)))
+					assert.NoError(t, saveFrame(t.Context(), peer, d.identity, fmt.Sprintf("beauty.%04d.%04d.exr", peerIndex, index), func(string) {}))
 				}
 			})
 		}

@@ -62,14 +62,16 @@ func lookUp(ctx context.Context, peer *namespace.Namespace, directory id.Identit
 	})
 }
 
-// saveFrame creates a temporary file, saves it, renames it, and creates a sidecar.
-func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Identity, name string) error {
+// saveFrame creates a temporary file, saves it, renames it, and creates a sidecar. It calls endStep with the name of each step.
+func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Identity, name string, endStep func(string)) error {
 	create := func(name string, size int) (tree.Node, error) {
 		if isExclusive := size == 0; !isExclusive || !peer.IsProbablyUnused(ctx, superuser, namespace.Entry{Directory: directory, Name: name}) {
 			if _, err := lookUp(ctx, peer, directory, name); err != nil {
 				return tree.Node{}, err
 			}
+			endStep("lookups")
 		}
+		defer endStep("creates")
 		node := newFile
 		node.Content = version.NewInlineContent(make([]byte, size))
 		return peer.Create(ctx, superuser, namespace.Entry{Directory: directory, Name: name}, node)
@@ -92,13 +94,16 @@ func saveFrame(ctx context.Context, peer *namespace.Namespace, directory id.Iden
 	if file, err = peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: file, Directory: directory, Content: content, Upload: upload}); err != nil {
 		return err
 	}
+	endStep("save")
 	if _, _, err = peer.LookUpRename(ctx, directory, name+".tmp", name); err != nil {
 		return err
 	}
+	endStep("lookups")
 	source := namespace.Entry{Directory: directory, Name: name + ".tmp", Base: namespace.GetBase(file)}
 	if _, err = peer.Rename(ctx, superuser, source, namespace.Entry{Directory: directory, Name: name}, namespace.RenameReplace); err != nil {
 		return err
 	}
+	endStep("rename")
 	_, err = create(name+".json", 4096)
 	return err
 }
@@ -217,6 +222,7 @@ func TestFrameModel(t *testing.T) {
 		var mutex sync.Mutex
 		var frameCount int
 		var latencies []time.Duration
+		stepSeconds := map[string]float32{}
 		intervalCounts := make([]int, *modelDuration/modelInterval)
 		startTime, startCounts := time.Now(), countCalls(cluster)
 		for peerIndex, peer := range cluster.Namespaces {
@@ -230,8 +236,13 @@ func TestFrameModel(t *testing.T) {
 						return
 					}
 					time.Sleep(pause)
-					frameTime := time.Now()
-					assert.NoError(t, saveFrame(frameCtx, peer, directory, fmt.Sprintf(modelNameFormat, peerIndex, *modelEarlierCount+index)))
+					frameTime, stepTime := time.Now(), time.Now()
+					endStep := func(step string) {
+						mutex.Lock()
+						defer mutex.Unlock()
+						stepSeconds[step], stepTime = stepSeconds[step]+float32(time.Since(stepTime).Seconds()), time.Now()
+					}
+					assert.NoError(t, saveFrame(frameCtx, peer, directory, fmt.Sprintf(modelNameFormat, peerIndex, *modelEarlierCount+index), endStep))
 					mutex.Lock()
 					if interval := int(time.Since(startTime) / modelInterval); interval < len(intervalCounts) {
 						intervalCounts[interval]++
@@ -261,6 +272,7 @@ func TestFrameModel(t *testing.T) {
 		}).Endpoint.GetTraffic()
 		t.Logf("%s; the busiest peer sent %.1f messages and %d bytes for each", report, float64(busiest.SentMessages)/float64(frameCount), busiest.SentBytes/uint64(frameCount))
 		t.Logf("frames/s: the frames that ended in each %v: %v", modelInterval, intervalCounts)
+		t.Logf("frames/s: the seconds of the steps of all %d frames: %v", frameCount, stepSeconds)
 		t.Logf("frames/s: the sums of the batches' seconds and attempts: %v", sumCounters(t, cluster, "pumalo_directory_batch_"))
 	})
 }
