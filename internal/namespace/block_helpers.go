@@ -18,7 +18,7 @@ import (
 // owner's link and delay its batches, so it sends them once, in bulk, to neighbors that store them. See journal/owner-throughput.md.
 
 // After helperTimeout the owner stores the blocks itself, and does not ask that neighbor for helperAvoidancePeriod.
-const helperTimeout, helperAvoidancePeriod = 400 * time.Millisecond, 10 * time.Second
+const helperTimeout, helperAvoidancePeriod = 1200 * time.Millisecond, 10 * time.Second
 
 var storeBlocksMethod = &rpc.Method{ID: 405, Name: "namespace.StoreBlocks", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20, Bulk: true}
 

@@ -80,6 +80,27 @@ func TestLoggedEditsStoreFewNodes(t *testing.T) {
 	require.Less(t, blocks.putCount, editCount/10, "without a log each edit stores two nodes")
 }
 
+// 500 writers add about 4,000 names a second, and a merge that waits for a paused holder can take two seconds.
+func TestOwnerStoresNoNodeUntilItsLogIsFull(t *testing.T) {
+	const batchSize = 500
+	store, blocks := newTestStore()
+	store, blocks, content := copyVersion(t, store, blocks, KindDirectory, buildDirectory(t, store, blocks, 1000))
+	nameCount := 0
+	for ; blocks.putCount == 0; nameCount += batchSize {
+		require.LessOrEqual(t, content.log.getEncodedSize(), maxLogSize)
+		edits := make([]Entry, batchSize)
+		for index := range edits {
+			edits[index] = newFrameEntry(1000 + nameCount + index)
+		}
+		var err error
+		content, err = store.LogEntries(t.Context(), blocks, content, edits, true)
+		require.NoError(t, err)
+	}
+	require.Greater(t, nameCount, 12_000)
+	require.Empty(t, content.log)
+	require.EqualValues(t, 1000+nameCount, content.Size)
+}
+
 func TestRemovingEveryEntryThroughTheLogEmptiesTheDirectory(t *testing.T) {
 	store, blocks := newTestStore()
 	content := buildDirectory(t, store, blocks, 1000)

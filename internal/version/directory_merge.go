@@ -12,8 +12,9 @@ const (
 	// A caller that prepares merges lets the log grow by logSizePerEdit for each edit of its batches, up to longLogSize.
 	logSizePerEdit = 1 << 10
 	longLogSize    = 80 << 10
-	// maxLogSize bounds the log if its prepared merges fall behind.
-	maxLogSize = 192 << 10
+	// maxLogSize bounds the log if its prepared merges fall behind. Merging all of it in one batch takes so long that the owner
+	// is replaced, so it has room for the names of two slow merges (journal/frame-steps.md).
+	maxLogSize = 768 << 10
 	// preparedMergeSize limits one prepared merge, whose blocks share the link with the next roots. A log that exceeds
 	// longLogSize adds its excess, so that merges keep up with the edits.
 	preparedMergeSize = 16 << 10

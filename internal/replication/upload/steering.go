@@ -30,7 +30,7 @@ const (
 	minSetDuration = 50 * time.Millisecond
 
 	// maxSteeredBlockSize admits the root of a directory with a full log.
-	maxSteeredBlockSize = 256 << 10
+	maxSteeredBlockSize = 1 << 20
 
 	// A set needs a maxMeanAttemptCount-th of the buckets. The search for a nonce gives up after attemptFactor times its mean.
 	maxMeanAttemptCount, attemptFactor = 2048, 8
