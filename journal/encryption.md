@@ -47,12 +47,17 @@ order. The table has the median and the range of the runs' medians.
 | Write of 256 MiB, `large-file`, ms | 559 (488-904) | 605 (534-926) | 1.08 |
 | Cold read of it, ms | 212 (185-357) | 251 (169-299) | 1.18 |
 | CPU time of all peers for both, s | 4.05 (3.7-4.1) | 4.29 (4.2-4.7) | 1.06 |
+| The write again, 9 runs, ms | 579 (396-663) | 566 (450-731) | 0.98 |
+| The read again, ms | 208 (143-221) | 200 (141-263) | 0.96 |
+| The CPU time again, s | 3.96 (3.5-4.3) | 4.37 (4.1-4.8) | 1.10 |
 
 The warm row shows that the noise is about 6%. One CPU profile of all peers for each workload puts the cipher at 0.6% of `saves`, 2.7% of `shot-load` and 10% of `large-file`.
 
+Encrypting a local copy outside its upload's lock gained nothing (write 0.98, read 0.96 and CPU time 1.08 of plaintext, in 9 runs), and was dropped.
+
 Five earlier pairs, each on new clusters and always in the same order, had cold loads 12-26% slower with encryption. The profile has only 0.05 s of decryption in that whole run, and the alternating runs did not repeat it. Its cause was not found.
 
-**What stands in the way** of 5% for large files: Go's AES-256-CTR runs at 4.5 GB/s on a core (`BenchmarkDecrypt`, 256 KiB; 2.5 GB/s for 4 KiB), or 0.24 CPU-s for each GiB. A byte that is saved and read once passes it about seven times: the
+**What stands in the way** of 5% of the CPU time for large files: Go's AES-256-CTR runs at 4.5 GB/s on a core (`BenchmarkDecrypt`, 256 KiB; 2.5 GB/s for 4 KiB), or 0.24 CPU-s for each GiB. A byte that is saved and read once passes it about seven times: the
 local copy, three holders' writes, one holder's read for the other two, the read for the reader, and the reader's cache. That is 1.7 CPU-s beside 16 for each GiB. The standard library does not use VAES.
 
 Four peers each converted about 0.8 GiB in under 13 s.
