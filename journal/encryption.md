@@ -57,6 +57,9 @@ Encrypting a local copy outside its upload's lock gained nothing (write 0.98, re
 
 Five earlier pairs, each on new clusters and always in the same order, had cold loads 12-26% slower with encryption. The profile has only 0.05 s of decryption in that whole run, and the alternating runs did not repeat it. Its cause was not found.
 
+Four pairs on a separate virtual machine could not resolve 5% either, because its host starved half of the runs. The other four had cold loads of 263 and 182 ms in plaintext and 211 and 219 ms encrypted,
+and saves of 3.4 and 3.3 ms against 4.2 and 3.8 ms.
+
 **What stands in the way** of 5% of the CPU time for large files: Go's AES-256-CTR runs at 4.5 GB/s on a core (`BenchmarkDecrypt`, 256 KiB; 2.5 GB/s for 4 KiB), or 0.24 CPU-s for each GiB. A byte that is saved and read once passes it about seven times: the
 local copy, three holders' writes, one holder's read for the other two, the read for the reader, and the reader's cache. That is 1.7 CPU-s beside 16 for each GiB. The standard library does not use VAES.
 
