@@ -115,3 +115,16 @@ Those are single runs on the shared machine, where slow lookups fell from 1,862 
 too late, since the shot's directories had already started the walk. A reset at the first distant directory cannot tell a pause from a read that stalls in a peak. It was removed.
 
 The rest of the waste is as spread: 3-12 MB of profiles that contain several loads, and 4-13 MB of files that were fetched whole for their tiles or taken for streams.
+
+## A search path that was just written
+
+A first start-up of `bench search-path` took 2.2 s against 1.3 at 62e90e5, in one run each. It waited at 612 lookups instead of 9. The benchmark's process has written the 600 directories a moment ago, so the walk took it for a writer, and them for output.
+
+| Change | Slow lookups on one mount |
+|---|---|
+| None | 612 |
+| After eight missed subdirectories in quick succession, the walk descends even where others write, and loads the files of small directories once the task uses such files | 254, 331 |
+| No rest between those passes; not kept | 361, 345 |
+| The eight must be in one version of their parent | 54, 46 |
+
+The wrong guess was that the planner was late. The writer's own `mkdir -p` had counted as a search, so the walk had loaded the directories while they were empty, and leased those that others were filling.
