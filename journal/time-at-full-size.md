@@ -511,3 +511,27 @@ A quiet machine with 32 cores; three alternating runs. The first three rows are 
 | Cold read | 2,732, 1,463, 1,760 | 1,949, 1,596, 1,600 |
 
 The large read is level again. The small shot is still 13% slower at the median of the three runs, and 35% at the p99. Part of the added memory is [the backup's libraries](backups.md), in pages that the processes share.
+
+## MooseFS on one busy machine
+
+4f1c69b with 16 peers and 8 mounts, and MooseFS 3.0.117 with three copies, which syncs only for the tiles. Three alternating runs, of median/p99 ms. No answer was wrong.
+**Other work kept the 32 cores at a load average of 120-141**, and at 70-128 in an earlier series, without the [prediction of search paths](long-lived-readers.md#a-search-path-that-was-just-written).
+
+    pumalo bench shot-load --mounts M --rate 10 --duration 8s --large-shot-files 0
+    pumalo bench search-path --mounts M
+    pumalo bench texture-reads --mounts M
+
+| | Pumalo | MooseFS | Ratio of the p99s | In the earlier series | Target |
+|---|---|---|---|---|---|
+| The small shot | 151/338, 147/384, 178/493 | 1,448/2,034, 5,731/7,489, 7,367/8,900 | 0.17, 0.05, 0.06 | 0.22, 0.43, 0.10 | 0.3 |
+| Start-up, first | 1,915/2,335, 2,236/3,185, 2,647/3,542 | 6,899/7,554, 7,461/7,812, 10,732/11,029 | 0.31, 0.41, 0.32 | 0.30, 0.43, 0.36 | 0.3 |
+| Start-up, later | 628/808, 722/952, 879/1,175 | 5,805/6,554, 8,340/10,486, 9,903/11,722 | 0.12, 0.09, 0.10 | 0.10, 0.08, 0.17 | 0.3 |
+| Sparse tiles | 0.70/4.2, 0.68/2.9, 0.85/5.2 | 0.42/3.5, 0.70/4.8, 1.13/5.5 | 1.19, 0.62, 0.95 | 0.22, 0.59, 3.52 | 0.8 |
+
+That load slows MooseFS far more than Pumalo, so these ratios do not show that a target is met. On a quiet machine its small shot has had a p99 of 1,050-1,160 ms, of which 0.3 is 315-350.
+
+| What stands in the way | Measurement |
+|---|---|
+| The small shot | On the quiet machine, [three quarters of a load](long-lived-readers.md#a-third-trace-on-the-quiet-machine) pass between a reply and the caller's next request, 2,500 times. Only a task view has fewer requests |
+| The first start-up | On a new cluster it took 1,158/1,328 ms. In this series it follows the small shot in the same process group, whose budget for predictions is probably still spent. That was not traced |
+| Sparse tiles | A tile is one READ and one fetch, which takes 0.43 ms of its 0.65. No locate or ring read precedes it, and four threads wake in sequence |
