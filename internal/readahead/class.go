@@ -29,6 +29,8 @@ func getSuffix(name string) string { return path.Ext(strings.TrimRight(name, ".0
 type class struct {
 	files []*file
 	runs  []*stream
+	// continuationLengths has, for the latest streams that began within a file, what followed their first reads.
+	continuationLengths []int64
 	classUse
 
 	// cached is the result of getPattern, unless isChanged.

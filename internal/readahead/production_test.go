@@ -226,3 +226,24 @@ func TestListedCachesStopOnceATaskReadsOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestTileThatTakesTwoReadsWaitsOnce(t *testing.T) {
+	for name, continuationLength := range map[string]int64{"one read": 0, "two reads": 16 * kiB} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				const fileCount, tileCount = 20, 8
+				for fileIndex := range fileCount {
+					n := f.addFile(fmt.Sprintf("/textures/%02d.tx", fileIndex), 32*miB)
+					for _, tileIndex := range f.random.Perm(31)[:tileCount] {
+						offset := int64(tileIndex+1) * miB
+						if f.readRange(n, offset, 8*kiB); continuationLength > 0 {
+							f.readRange(n, offset+8*kiB, continuationLength)
+						}
+					}
+				}
+				assert.LessOrEqual(t, f.missedReadCount, fileCount*tileCount+minContinuedCount)
+				assert.Zero(t, f.unreadBytes)
+			})
+		})
+	}
+}

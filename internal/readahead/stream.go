@@ -30,6 +30,8 @@ type stream struct {
 	file                        *file
 	startOffset, nextOffset     int64
 	runLength, contiguousLength int64
+	// firstLength is that of its first read, until its continuation has been sampled.
+	firstLength int64
 	// prefixLength is what it has read from offset 0 before the first gap.
 	prefixLength    int64
 	nearEnd, farEnd int64
@@ -66,7 +68,7 @@ func (f *file) findStream(requested Range) *stream {
 		return max(requested.Offset-s.nextOffset, s.nextOffset-requested.Offset) <= tolerance
 	})
 	if index < 0 {
-		f.streams = append(f.streams[:min(len(f.streams), maxStreamCount-1)], &stream{file: f, startOffset: requested.Offset, nextOffset: requested.Offset})
+		f.streams = append(f.streams[:min(len(f.streams), maxStreamCount-1)], &stream{file: f, startOffset: requested.Offset, nextOffset: requested.Offset, firstLength: requested.Length})
 		index = len(f.streams) - 1
 	}
 	found := f.streams[index]
@@ -132,6 +134,11 @@ func (t *task) recordRead(threadID uint32, f *file, requested Range) (proposals 
 			expectedEnd = length
 		}
 	}
+	if s.runLength == requested.Length && requested.Offset > 0 && !f.isProposedWhole {
+		if length := f.class.predictContinuation(); length > 0 {
+			s.nearEnd, expectedEnd = s.nextOffset, s.nextOffset+length
+		}
+	}
 	return t.extendStream(s, requested, expectedEnd)
 }
 
@@ -140,6 +147,7 @@ func (t *task) switchStream(threadID uint32, s *stream) {
 	thread := t.findThread(threadID)
 	if previous := thread.stream; previous != s && previous != nil && previous.threadID == threadID {
 		previous.isAbandoned, previous.file.class.isChanged = true, true
+		previous.sampleContinuation()
 	}
 	if s.isAbandoned {
 		s.file.class.isChanged = true

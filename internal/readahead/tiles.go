@@ -15,6 +15,8 @@ const (
 	settledUseCount = 64
 	// A listed whole file is distant while more than maxPrecedingTiledCount unopened tiled files precede it.
 	maxPrecedingTiledCount = 32
+	// A tile's continuation is predicted if minContinuedCount, and two thirds, of the latest tiles have had one.
+	minContinuedCount, maxContinuationLength = 8, 64 << 10
 )
 
 // tileState counts the files whose tiles vary between the tasks of a profile.
@@ -106,4 +108,26 @@ func (p *plan) planTiledFiles() (isIncomplete bool) {
 		}
 	}
 	return isIncomplete
+}
+
+// sampleContinuation records, once, how much of the abandoned s followed its first read.
+func (s *stream) sampleContinuation() {
+	if c := s.file.class; s.startOffset > 0 && s.firstLength > 0 && !s.file.isProposedWhole {
+		c.continuationLengths, s.firstLength = appendSample(c.continuationLengths, s.runLength-s.firstLength), 0
+	}
+}
+
+// predictContinuation returns the bytes that will probably follow the first read of a tile. A program whose buffer is smaller
+// than its tiles would otherwise wait for each of them twice.
+func (c *class) predictContinuation() int64 {
+	length, continuedCount := int64(maxContinuationLength), 0
+	for _, sample := range c.continuationLengths {
+		if sample > 0 {
+			length, continuedCount = min(length, sample), continuedCount+1
+		}
+	}
+	if continuedCount < minContinuedCount || 3*continuedCount < 2*len(c.continuationLengths) {
+		return 0
+	}
+	return length
 }
