@@ -3,8 +3,12 @@ package readahead
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // A process can outlive its loads, and run several at once. What one prediction has wasted must not end all others.
@@ -62,4 +66,37 @@ func TestLoadThatOverlapsAnotherGetsItsAllowanceAsThatEnds(t *testing.T) {
 		f.readFilesOnThreads(second.caches[:5], 4)
 		f.requireShares(maxWastedShare, 0.25)
 	})
+}
+
+func TestCachesThatALoadHasSkippedGetNoRoomOfTheNext(t *testing.T) {
+	for name, c := range map[string]struct {
+		readCacheCount int
+		gap            time.Duration
+	}{"after other caches": {5, 0}, "after a gap": {0, time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				first, second := f.addProductionShot("/shots/a", shotLayouts["by kind"]), f.addProductionShot("/shots/b", shotLayouts["by kind"])
+				f.listFiles(first.layers)
+				f.predictor.RecordProfile(f.caller.TaskKey, 180*miB)
+				f.listTexturesWithVaryingTiles(first.textures)
+				f.listFiles(first.caches[15:])
+				f.readFilesOnThreads(first.layers, 4)
+				f.readTiles(first.textures, 4)
+				f.readFilesOnThreads(first.caches[:c.readCacheCount], 4)
+				time.Sleep(c.gap)
+				countProposedPages := func() (pageCount int) {
+					synctest.Wait()
+					for _, n := range first.caches[15:] {
+						pageCount += len(sliceutil.Filter(n.isProposed, func(isProposed bool) bool { return isProposed }))
+					}
+					return pageCount
+				}
+				expectedPageCount := countProposedPages()
+				f.predictor.RecordProfile(f.caller.TaskKey, 180*miB)
+				f.listFilesWithOtherTiles(second.layers)
+				f.readFilesOnThreads(second.layers, 4)
+				assert.Equal(t, expectedPageCount, countProposedPages())
+			})
+		})
+	}
 }

@@ -83,6 +83,9 @@ func (p *Predictor) GetRoom(key TaskKey) (room int64) {
 func (p *Predictor) RecordProfile(key TaskKey, expectedBytes int64) {
 	p.updateTask(key, func(t *task) {
 		t.settleEarlierLoads()
+		// What an earlier load has skipped must not take the room of this one.
+		hasEnded := time.Since(t.listedUseTime) >= LoadGap && t.listedUseCount > 0
+		t.pendingFiles = slices.DeleteFunc(t.pendingFiles, func(pending pendingFile) bool { return hasEnded || pending.class.isOpened })
 		for _, c := range t.classes {
 			c.classUse = classUse{}
 		}
