@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -32,7 +33,7 @@ func TestManyWritersShareRequestsWithinTheLeadersBudget(t *testing.T) {
 		var endpoints []*simnet.Endpoint
 		var commits sync.WaitGroup
 		var mutex sync.Mutex
-		var latencies []time.Duration
+		var latencies, ownerLatencies []time.Duration
 		startTime := time.Now()
 		for index := range writerCount {
 			endpoint := f.Network.NewEndpoint(fmt.Sprint("writer", index), rpc.RolePeer)
@@ -47,6 +48,21 @@ func TestManyWritersShareRequestsWithinTheLeadersBudget(t *testing.T) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies = append(latencies, latency)
+			}
+			if index == 0 { // It also owns a directory.
+				commits.Go(func() {
+					for time.Sleep(warmUp); time.Since(startTime) < warmUp+duration; time.Sleep(10 * time.Millisecond) {
+						requestID, release := writer.NewRequestID()
+						transaction := newSwap(id.NewIdentity(), 0, 1)
+						transaction.Operations = []pointer.Operation{{ID: requestID}}
+						transaction.EntryChanges = []pointer.EntryChange{{Directory: transaction.Swaps[0].Identity}}
+						ownerLatencies = append(ownerLatencies, measureDuration(func() {
+							_, err := writer.Commit(f.t.Context(), transaction)
+							assert.NoError(f.t, err)
+						}))
+						release()
+					}
+				})
 			}
 			commits.Go(func() {
 				for time.Since(startTime) < warmUp+duration {
@@ -67,6 +83,9 @@ func TestManyWritersShareRequestsWithinTheLeadersBudget(t *testing.T) {
 		f.t.Logf("%.0f requests a second, p50 %s, p99 %s", requestRate, latencies[len(latencies)/2], latencies[len(latencies)*99/100])
 		require.InDelta(f.t, 14_000, requestRate, 4_000)
 		require.Less(f.t, latencies[len(latencies)/2], 25*time.Millisecond)
+		slices.Sort(ownerLatencies)
+		f.t.Logf("the owner's p50 is %s", ownerLatencies[len(ownerLatencies)/2])
+		require.Less(f.t, ownerLatencies[len(ownerLatencies)/2], 8*oneWayDelay, "a forwarded operation waits for no interval or relay")
 
 		time.Sleep(2 * time.Second)
 		f.incrementCounter()

@@ -55,8 +55,11 @@ func newPendingCommit(transaction *ringpb.Transaction) *pendingCommit {
 	return &pendingCommit{transaction: transaction, startTime: time.Now(), done: make(chan struct{})}
 }
 
-// isDirectoryBatch reports whether the transaction has collected the operations of several callers already.
-func (p *pendingCommit) isDirectoryBatch() bool { return len(p.transaction.Operations) > 1 }
+// isDirectoryBatch reports whether the transaction has operations of a contended directory. Its owner has one such commit in
+// flight, and collects the operations of all writers for the next.
+func (p *pendingCommit) isDirectoryBatch() bool {
+	return len(p.transaction.Operations) > 1 || len(p.transaction.Operations) == 1 && len(p.transaction.EntryChanges) > 0
+}
 
 // AdvanceEpoch implements pointer.Ring.
 func (c *Client) AdvanceEpoch(ctx context.Context, expected id.Epoch) (pointer.Commit, error) {
