@@ -89,3 +89,28 @@ attribute calls is an acknowledgement. The times are in [commit-chain.md](commit
 Nothing in the new code, on 700 seeds with programs for exclusive creates and truncated lock files. Three planted faults in it are
 each found. The other mix of programs exposed two errors of the oracle. It still forbade the empty version that an opener publishes
 after its child was killed, and it protected a write whose save had failed with an unknown outcome from the same user's later save.
+
+## The owner and mode of an exclusive create
+
+`tar` as root and `cp -a` create a file with mode 0600, write it, and then set its owner and mode. That was still four commits for each file. Those two calls now join the first save, as the times do.
+The objection above was that other workstations see the old mode meanwhile. So only a change that removes nobody's access waits, and they see the content and the wider access together. A close that saves nothing commits it alone.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Whether the change removes access | Judge by the version that the writer has; or read the ring | One read for each file. Without it, `fchmod(0640)` after another workstation's `chmod 0666` would have been dropped or delayed |
+| Another workstation changes the same attribute before the save | The save wins; or that change | That change. The read proves that it is the later one |
+| A reload | A new field in the handover; or commit first | Commit first |
+
+400 files of 4 KiB in eight directories, another user's, as root. One machine with a load average of 53-106, eight peers and five members on one disk, and [MooseFS with sync](frame-steps.md#against-moosefs). Files a second in three alternating runs, in which the load
+changed a lot:
+
+| | MooseFS | Before | Now |
+|---|---|---|---|
+| Commits; reads | | 1,636; 19 | 836; 419 |
+| Loopback: `tar` | 221, 58, 141 | 28, 61, 68 | 121, 81, 121 |
+| `cp -a` | 224, 115, 132 | 38, 59, 58 | 135, 92, 115 |
+| A round trip of 3 ms: `tar` | 20, 22, 21 | 20, 20, 18 | 31, 29, 15 |
+| `cp -a` | 23, 21, 22 | 22, 18, 16 | 30, 30, 15 |
+
+With the delay it is faster than MooseFS in two runs of three. **On loopback it takes about 1.15 times as long, by the medians.** Two commits are the minimum, and each syncs three holders and then five members on that one disk, where MooseFS has one master.
+Empty files and directories still take a commit for each call.

@@ -71,6 +71,8 @@ extrapolation. **Neither 495 writers nor the ceiling itself has been measured.**
 
 ## Not built
 
+[A later entry](frame-steps.md) has built the second and third.
+
 | Step | Why not |
 |---|---|
 | Sending a batch's commit before its predecessor's result | By calculation it saves 3 of an operation's 28 ms on a healthy ring, and 33 of 75 when a commit takes 30 ms. The leader would have to keep two requests in order, or each inversion would fail the batches behind it |

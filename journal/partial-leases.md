@@ -95,6 +95,8 @@ takes 22% of the peer's CPU time, and a cached descriptor could save about a thi
 | Lease the pointer again after every change | It might reach 1.2 on loopback. With a round trip of 3 ms the lease would hardly ever be held, and each change would wait for every reader |
 | Leave permission checks to the peer | It reopens the holes that `default_permissions` closed |
 
+A later run with a round trip of 3 ms, at a load average of 100, gave 126 and 187 ms with no changes, 337 with 71 changes a second in an ancestor, and 356 with those in the files' directory. So the delay adds nothing, and the request remains.
+
 A machine that can suspend already sends that GETATTR for every directory, so there the difference should be small.
 
 ## Do the tests notice?

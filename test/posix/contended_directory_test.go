@@ -60,8 +60,7 @@ def check():
 }
 
 func TestRenameInAContendedDirectorySeesItsTarget(t *testing.T) {
-	_, c := startCluster(t, testcluster.Options{})
-	runPython(t, c, `
+	runProcessScripts(t, map[string]string{"link, directory and scene": `
 def check():
     for serial, (first, second) in enumerate([(A, B), (B, A)] * 10):
         source, target = "/frames/%d.tmp" % serial, "/frames/%d" % serial
@@ -78,5 +77,10 @@ def check():
         assert get_errno(os.rename, second + source, second + target) == errno.EISDIR
         os.unlink(first + source)
         assert get_errno(os.rename, second + source, second + target) == errno.ENOENT
-`+contendedDirectoryScript)
+
+        write_file(second + source, b"new")
+        write_file(first + target + ".blend", b"unread")
+        os.rename(second + source, second + target + ".blend")
+    assert [content for _, content in list_conflicts()].count(b"unread") >= 20, "each replaced scene is listed"
+` + contendedDirectoryScript})
 }
