@@ -91,7 +91,7 @@ func (s *logSpool) copyEntries(ctx context.Context, address string, request *rin
 			return errors.Join(err, s.removeFiles()) // The state needs the space more.
 		}
 		s.fileCount.Add(1)
-		if request.LastIndex = message.Entries[len(message.Entries)-1].GetIndex(); len(chunk.Data) >= maxEntrySize {
+		if request.LastIndex = message.Entries[len(message.Entries)-1].GetIndex(); len(chunk.Data) >= maxMessageSize {
 			delay = 0
 		}
 	}

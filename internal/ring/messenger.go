@@ -120,7 +120,7 @@ func (r *replica) newEnvelopeLocked() *ringpb.RaftEnvelope {
 func (r *replica) sendMessages(address string, envelope *ringpb.RaftEnvelope, messages []*raftpb.Message) error {
 	size := 0
 	for _, message := range messages {
-		if size >= maxEntrySize {
+		if size >= maxMessageSize {
 			if err := r.config.Transport.Send(address, ringpb.MethodRaft, envelope); err != nil {
 				return err
 			}

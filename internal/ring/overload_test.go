@@ -80,6 +80,7 @@ func TestGroupsOfOneOfManyClientsWaitForASlowRing(t *testing.T) {
 				_, err := client.Commit(f.t.Context(), transaction)
 				assert.NoError(f.t, err)
 			})
+			assert.Less(f.t, client.GetGroupInterval(), latency, "a group's wait does not end with the ring's delay")
 		}
 		commits.Wait()
 		endpoints := []*simnet.Endpoint{endpoint}

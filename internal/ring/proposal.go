@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxEntrySize limits the batches that are packed into one entry. A larger batch is an entry by itself.
-	maxEntrySize = 1 << 20
+	// maxMessageSize limits the entries in one message. A larger entry is a message by itself.
+	maxMessageSize = 1 << 20
 
 	// With unpacedProposalCount uncommitted entries, or one while relays are in use, the next entry follows the last by
 	// proposalInterval, because each costs four to six messages for each follower. Batches wait meanwhile, and so share an entry.
@@ -26,7 +26,8 @@ const (
 	// They also wait while this many entries are uncommitted or unapplied.
 	maxUncommittedProposals = 8
 	maxUnappliedProposals   = 16
-	// An entry is filled only up to maxUncommittedBytes. More would wait in the network's queues instead of this one, and there delay
+	// An entry is filled up to half of maxUncommittedBytes, and all together up to that, unless one batch is larger.
+	// More would wait in the network's queues instead of this one, and there delay
 	// heartbeats and reads as well. See journal/ring-overload.md.
 	maxUncommittedBytes = 512 << 10
 

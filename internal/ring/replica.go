@@ -160,7 +160,7 @@ func (r *replica) initialize() (err error) {
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: r.memberID, Storage: raftStorage{r.log.Entries, r.storage}, Applied: applied.Index,
 		ElectionTick: electionTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: maxEntrySize, MaxCommittedSizePerReady: 16 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
+		MaxSizePerMsg: maxMessageSize, MaxCommittedSizePerReady: 16 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelDebug)},
 	})

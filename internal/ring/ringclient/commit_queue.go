@@ -32,6 +32,8 @@ const (
 	groupTimeout = 2 * time.Millisecond
 	// minGroupInterval is the least interval of the leader for which GetGroupInterval groups saves.
 	minGroupInterval = 2 * time.Millisecond
+	// maxSharedGroupInterval limits what it derives from the latency. A group waits for its whole interval, also if a failover ends sooner.
+	maxSharedGroupInterval = 50 * time.Millisecond
 
 	// targetBatchSize leaves space for the batch's windows within ringpb.MaxBatchSize.
 	targetBatchSize = ringpb.MaxBatchSize / 2
@@ -61,10 +63,11 @@ type commitQueue struct {
 func (c *Client) GetGroupInterval() time.Duration {
 	c.commits.mutex.Lock()
 	defer c.commits.mutex.Unlock()
+	sharedInterval := min(c.commits.getSharedIntervalLocked(), maxSharedGroupInterval)
 	if time.Duration(c.commits.requestInterval.Load()) < minGroupInterval {
-		return c.commits.getSharedIntervalLocked()
+		return sharedInterval
 	}
-	return max(c.commits.getIntervalLocked(), c.commits.getSharedIntervalLocked())
+	return max(c.commits.getIntervalLocked(), sharedInterval)
 }
 
 // getSharedIntervalLocked returns the interval that limits the batches in flight of one of many clients, and otherwise zero.
