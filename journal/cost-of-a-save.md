@@ -86,6 +86,37 @@ A later peak on 64 machines had the other changes of that day, and no multiplied
 **Costs.** A shot that one peer overwrites in place, quickly, has its small files' roots on about ten peers instead of all, and its first readers meet there until the swarm has spread them. That was not measured.
 A steered save that is in flight when its partner stalls still waits for the hedge. The writer's own machine is one of the three copies, as it was by chance before.
 
+## A late holder
+
+Steering spares the later saves, but those in flight waited for the hedge, which under load comes after 300 ms to 1 s. A shorter delay would bring back the substitutions.
+
+A steered root needs no substitute. Once two copies are synced and the third is 30 ms late, or twice as late as they were, the writer leaves that set, and drafts the save again as after a conflict. The new nonce selects other holders.
+That costs three stores and one block of garbage, within a budget of a twentieth of the steered saves. A save whose transaction has already gone to an idle leader is not redrafted.
+
+On the fake clock, one writer saves 60 times a second on 20 peers, each of which delays its messages by 200 ms for a sixteenth of the time. Of 1,600 saves, these took 200 ms or more:
+
+| | Slow saves in each run | p99, ms |
+|---|---|---|
+| Before | 50, 65, 50, 35, 22, 41, 34, 51 | 203-204 |
+| Redrafts, once the steering finds the holder slow by its own limit | 2, 26, 109, 12, 13, 5 | 65-204 |
+| Redrafts that also make it leave the holder | 0, 6, 0, 0, 0, 27, 7, 0 | 35-203 |
+
+The steering's limit is twice the median of the peers that it has used, and it has left many of those because they were slow. So that limit can rise above the delay.
+
+With one late holder at a time, 3 runs of 40 still had 9-21 slow saves. Every set had been slow once, so saves were no longer steered at all. The writer now forgets the old latencies then, and 60 runs of `TestFrequentOverwritesDoNotWaitForALateHolder` had none.
+
+Real processes: 8 writers at 60 saves a second, and 6 other peers that are each paused for 250 ms about every 2 s. Three alternating runs of 20 s.
+
+| | Before | After |
+|---|---|---|
+| p99; the slowest save, ms | 14, 13, 18; 116, 257, 254 | 15, 13, 14; 162, 93, 46 |
+| Substitute writes; redrafts | 55, 45, 52 | 18, 9, 40; 46, 33, 15 |
+
+Those peers ran no loads, so their hedges came after 30 ms anyway. **The gain in the peak is not measured.** A writer that is starved itself gains nothing, and neither does a save with two late holders.
+
+The CPU time of a save is unchanged. Its profile on 12 local peers is still flat: of 1.6 ms, `close` takes 17%, lookups and opens 10%, the holders' stores 14%, the transport's writes 9%, and Go's scheduler 10%.
+Only larger groups would cut a large part, and they cost the median what they gain.
+
 ## Go's monitor thread
 
 The peer's profile is flat, and accounted for only 2.4 of its 3.7 ms. `/proc/PID/task/*/schedstat` showed most of the rest in `sysmon`, which no profile samples. It sleeps while all processors are idle. The next system call

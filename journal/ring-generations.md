@@ -109,3 +109,21 @@ Two guesses were tested by pausing a follower for 13-16 s at that rate, with 200
 The log is in memory, so it keeps only 256 MiB for an absent member: about 20 s at 150,000/s. A slower restart then downloads
 the whole state, as the member on three cores probably did in its 133 s. A download and its loading must in turn end within
 1.5 GiB of log, about two minutes at that rate, or the member downloads again.
+
+## The change feed in level 0
+
+With the feed, 10 minutes at 150,000 commits a second wrote 671 bytes for each instead of 377, although a row of the feed has about 40. Its files cover new keys only, so Pebble never selects them, and they stay in level 0.
+From 500 files there it compacts that level continuously, and selects the newest generation each time.
+
+`BenchmarkHistory` with 6 million swaps, and with memtables, files and generations a sixteenth of their size, stands for 96 million. One run each, in scratch builds:
+
+| | Bytes written for a swap | Files in level 0 at the end |
+|---|---|---|
+| No feed | 133 | 496 |
+| The feed | 225 | 959 |
+| And a manual compaction of its old files | 230 | 521 |
+| And of the old generations too | 265 | 349 |
+| The feed, with no limit on the files in level 0 | 167 | 1,290 |
+| And the manual compaction of its files | 208 | 694 |
+
+Nothing was changed. Only the missing limit gains, and with it level 0 would have about 70,000 files after 48 hours at 30,000 commits a second. The feed's files would have to be ingested into the last level, or kept outside the database.
