@@ -25,7 +25,7 @@ Current reads, locks, checkouts, ACLs and history needed only configuration. Onl
 | A `root preexec` command that registers the client | A new request, and one missing line in smb.conf loses the guarantee silently |
 | One process for each user and client address, whose ID is their hash with the top bit set | Chosen. The base log and the keeper's journal store it unchanged |
 
-A thread counts as smbd's by its name and a saved user ID of 0, so an ordinary user cannot create such clients. Two of 1,000 clients have the same 31-bit hash with a probability of 0.02%, and then share bases.
+A thread counts as smbd's by its name, a saved user ID of 0, and the name of its executable, because [a script can have that name](bugs/script-with-the-name-of-smbd-loses-its-writes.md). Two of 1,000 clients have the same 31-bit hash with a probability of 0.02%, and then share bases.
 The wrong guess was that the process title has the address: in Samba 4.17 it is `smbd`. `/proc/net/tcp` can skip rows while sockets come and go, so the peer
 duplicates the socket with `pidfd_getfd`, once for each smbd. smbd's worker threads and its exit have any user ID, so calls on a handle count as its opener's.
 
@@ -50,6 +50,9 @@ Multichannel is off, because it gives an smbd several sockets.
 |---|---|
 | The close comes from root | Measured: true for a disconnected share, and false for a replaced session. Nothing guarantees that a requested close never does |
 | The socket has been silent, or has no unanswered request | Also true for a pipelined close behind a slow call. A wrong guess withholds a finished save, and Windows would not show that |
+
+Neither can withhold a save, but a wrong guess that only lists the replaced version costs one entry in `pumalo conflicts`. So an independent tester (a model) made both do that: a close
+as root, or after 1 s without data from the client (`TCP_INFO`). That lists a logoff, a disconnected share and a replaced session. 160 saves by `smbclient put`, ten of them of 20 MiB, listed nothing.
 
 ## What smb.conf had to change
 

@@ -15,7 +15,7 @@ func (fs *fileSystem) Flush(interrupt <-chan struct{}, input *fuse.FlushIn) fuse
 		if r.Inode.Kind != nodes.CurrentFile || !fs.files.Get(input.Fh).NeedsClose(input.LockOwner) {
 			return nil
 		}
-		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).Close(r, r.getCaller(), input.LockOwner) })
+		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).Close(r, r.getCloser(), input.LockOwner) })
 	})
 }
 

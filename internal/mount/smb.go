@@ -20,6 +20,9 @@ import (
 // smbClientLifetime is how long the bases of an idle SMB client are kept.
 const smbClientLifetime = 7 * 24 * time.Hour
 
+// smbRequestTimeout is the time after a client's last data from which a close may not be the client's request.
+const smbRequestTimeout = time.Second
+
 // smbServer is one smbd process.
 type smbServer struct {
 	connection process.Connection
@@ -37,11 +40,11 @@ type smbTable struct {
 }
 
 // getClient returns the client for which an smbd makes a request. Its ID is the same in each run of the peer. A helper program
-// that an smbd has forked stays itself.
+// that an smbd has forked stays itself, as does another program with its name.
 func (t *smbTable) getClient(caller openfile.Caller) openfile.Caller {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.isForkLocked(caller.ProcessID) {
+	if t.servers[caller.ProcessID] == nil && (t.isForkLocked(caller.ProcessID) || process.RunsOtherProgram(caller.ProcessID)) {
 		return caller
 	}
 	server, _ := t.loadServerLocked(caller.ProcessID)
@@ -69,11 +72,24 @@ func (r *request) getTimeSetter(attributes namespace.Attributes) (openfile.Calle
 	return caller, attributes
 }
 
+// getCloser returns the caller of a close. smbd closes the files of a share or session that its client has ended as root, and
+// those of a session that a reconnect has replaced while their connection is idle.
+func (r *request) getCloser() openfile.Caller {
+	caller, t := r.getCaller(), &r.fs.smbClients
+	if !openfile.IsSMBClient(caller.ProcessID) {
+		return caller
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if server := t.servers[r.GetThread().ProcessID]; server != nil {
+		idleTime, _ := server.connection.ReadIdleTime() // WasKilled reports an smbd without a connection.
+		caller.MayBeInterrupted = (caller.Credentials.IsRoot() && server.lastUser.Credentials != nil) || idleTime >= smbRequestTimeout
+	}
+	return caller
+}
+
 // isForkLocked does not read the descriptors of processID, which blocks during its execve.
 func (t *smbTable) isForkLocked(processID uint32) bool {
-	if t.servers[processID] != nil {
-		return false
-	}
 	status, _ := process.ReadStatus(processID)
 	parent := t.servers[status.ParentID]
 	return parent != nil && parent.connection.RemoteAddress.IsValid()

@@ -89,6 +89,7 @@ func (h *Handle) closeDescriptor(ctx context.Context, caller Caller, lockOwnerID
 		if isKilled {
 			h.recordWriterDeath(ctx, changes, caller.ProcessID, lock != nil, hasSurvivingMapper)
 		} else {
+			changes.mayBePartial = caller.MayBeInterrupted
 			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 		}
 	}

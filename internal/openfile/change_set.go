@@ -32,6 +32,8 @@ type changeSet struct {
 	retention        lockRetention
 	markers          unsavedMarkers
 	sqlite           sqliteWrites
+	// mayBePartial is set by a close with Caller.MayBeInterrupted. The version that the set replaces is then listed.
+	mayBePartial bool
 
 	written rangeSet
 	// writtenBytes counts a byte as often as it was written.

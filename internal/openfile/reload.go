@@ -242,6 +242,9 @@ func (t *Table) mayOverwriteUnread(credentials *namespace.Credentials, known bas
 func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	t := h.file.table
 	known := h.getOpenerBase()
+	if changes.mayBePartial && !known.isUnread {
+		return h.listInterruptedOverwrite(ctx, changes)
+	}
 	if !known.isUnconfirmed || (isSQLiteSideFile(h.getName()) && hasRecordLock(changes.guards)) {
 		return nil
 	}

@@ -46,6 +46,16 @@ func (h *Handle) checkFirstSMBChange(ctx context.Context, change edit) (err erro
 	return err
 }
 
+// listInterruptedOverwrite lists the version that changes, which may be a part of a save, are about to replace.
+func (h *Handle) listInterruptedOverwrite(ctx context.Context, changes *changeSet) error {
+	t := h.file.table
+	current, err := t.loadDisplaced(ctx, h.file.GetIdentity())
+	if err != nil || !current.node.Exists() || current.node.Root.Content.Size == 0 || changes.base.Check(current.node) != nil {
+		return err
+	}
+	return t.recordOverwrite(ctx, h.credentials, h.getName(), current)
+}
+
 // examineUnknownRemoval notes someone else's scene that an SMB client without a base is about to move aside or unlink.
 func (c entryChange) examineUnknownRemoval(ctx context.Context, used *usedName) error {
 	current, err := c.table.loadName(ctx, used.Name)

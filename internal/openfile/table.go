@@ -112,6 +112,8 @@ type Config struct {
 type Caller struct {
 	ThreadID, ProcessID uint32
 	Credentials         *namespace.Credentials
+	// MayBeInterrupted is set for a close by smbd that its client may not have requested.
+	MayBeInterrupted bool
 }
 
 // Name is an entry of a directory, and the path from the tree's root by which a caller reached it.

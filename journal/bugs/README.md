@@ -162,6 +162,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [`import` and `export` skipped a changed file of equal size and modification time](transfer-skips-changed-file.md) |
 | 1 | [A file on absent substitutes counted as lost, and `rm -r` removed it as such](unreachable-block-counts-as-lost.md) |
 | 1 | [A new block was lost although its holders failed two seconds apart](urgent-archiving-loses-a-race.md) |
+| 1 | [A script of root's with the name `smbd` lost its writes, although each call succeeded](script-with-the-name-of-smbd-loses-its-writes.md) |
 | 2 | [While a restore replayed a snapshot, users could read files to which they had since lost access](backup-restore-reopens-revoked-files.md) |
 | 2 | [Users could not read a restored snapshot's files that had since been deleted or saved by rename](backup-restore-hides-deleted-files-from-users.md) |
 | 2 | [Just after a peer had started, a block that only the archive had was reported as nonexistent](archived-block-counts-as-lost-after-start.md) |

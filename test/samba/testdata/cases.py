@@ -5,6 +5,7 @@ import itertools
 import os
 import re
 import subprocess
+import time
 
 from client import (
     DELETE, READ, USER_IDS, WRITE, Client, assert_equal, expect_status, get_case_name, list_conflicts, list_versions, run_shell,
@@ -210,6 +211,41 @@ def check_dropped_connection():
             wait_until(lambda: not is_locked_on_linux(name, 0))
             file.write("whole")
         assert_equal(read_on_linux(name), "whole")
+
+
+def check_session_that_ends_within_a_save():
+    def replace_idle_session(client):
+        time.sleep(1.1)  # smbRequestTimeout
+        client.replace_session()
+
+    for name, end_session in {
+        "replaced.blend": replace_idle_session,
+        "logoff.blend": lambda client: client.session.logoff(),
+        "disconnect.blend": lambda client: client.send_request(smb.SMB2_TREE_DISCONNECT, b"\4\0\0\0"),
+    }.items():
+        ana = Client("ana")
+        save_on_linux(name, "first")
+        ana.read_file(name)
+        ana.open(name, READ | WRITE, smb.FILE_OVERWRITE).write("half")
+        with ana.socket:
+            end_session(ana)
+            wait_until(lambda: read_on_linux(name) == "half")
+        assert_equal((name, list_conflicts(name)), (name, [("overwritten", "first")]))
+
+
+def check_close_after_an_idle_time():
+    ana = Client("ana")
+    save_on_linux("a.blend", "first")
+    ana.read_file("a.blend")
+    with ana.open("a.blend", READ | WRITE, smb.FILE_OVERWRITE) as file:
+        file.write("whole")
+        time.sleep(1.1)  # smbRequestTimeout
+    assert_equal((read_on_linux("a.blend"), list_conflicts("a.blend")), ("whole", []))
+
+
+def check_script_with_the_name_of_smbd():
+    run_shell("""printf '#!/bin/bash\\necho whole >old; echo whole >new\\n' >"$HOME/smbd"; chmod +x "$HOME/smbd"; echo first >old; "$HOME/smbd" """)
+    assert_equal((read_on_linux("old"), read_on_linux("new"), list_conflicts("old")), ("whole", "whole", []))
 
 
 def check_two_users_on_one_connection():
