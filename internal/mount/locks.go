@@ -134,7 +134,9 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, attem
 
 func (r *request) repeatThroughOutage(call func() error) error {
 	for err := call(); err != nil; err = call() {
-		if err := r.fs.Tree.WaitThroughOutage(r, err); err != nil {
+		if openfile.HasLostWrites(err) {
+			return err
+		} else if err := r.fs.Tree.WaitThroughOutage(r, err); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -25,6 +26,9 @@ var (
 	errWritesLost  = errkind.Unavailable.Errorf("the peer's process has ended while the file had unsaved writes; open the file again")
 	errAppendsLost = errkind.OutcomeUnknown.Errorf("the peer's process has ended while the log had unsaved appends, which may be missing")
 )
+
+// HasLostWrites reports whether err is that of a file whose unsaved writes a crash has lost, which no retry changes.
+func HasLostWrites(err error) bool { return errors.Is(err, errWritesLost) }
 
 // Inheritance is what the kernel knows of the Files of an earlier process.
 type Inheritance struct {

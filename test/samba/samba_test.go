@@ -45,6 +45,12 @@ func TestReloadOfTheGatewayPeer(t *testing.T) {
 	runCase(shell.WithVariable("PEER_CONFIG", cluster.GetNode("peer1").ConfigPath), "cases", "reload_peer_between_read_and_save")
 }
 
+func TestCrashOfTheGatewayPeer(t *testing.T) {
+	cluster, shell := startGateway(t)
+	shell = shell.WithVariable("PEER_PID", strconv.Itoa(cluster.GetNode("peer1").PID)).WithVariable("CLUSTER_DIRECTORY", cluster.Directory)
+	runCase(shell, "cases", "kill_peer_within_a_save")
+}
+
 func TestSpeed(t *testing.T) {
 	if !*measuresSpeed {
 		testenv.SkipOptional(t, "the long form needs -speed")

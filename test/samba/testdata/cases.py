@@ -244,7 +244,7 @@ def check_close_after_an_idle_time():
 
 
 def check_script_with_the_name_of_smbd():
-    run_shell("""printf '#!/bin/bash\\necho whole >old; echo whole >new\\n' >"$HOME/smbd"; chmod +x "$HOME/smbd"; echo first >old; "$HOME/smbd" """)
+    run_shell("""printf '#!/bin/bash\\necho whole >old; echo whole >new\\n' >"$HOME/smbd"; chmod +x "$HOME/smbd"; echo first >old; "$HOME/smbd"; true""")
     assert_equal((read_on_linux("old"), read_on_linux("new"), list_conflicts("old")), ("whole", "whole", []))
 
 
@@ -407,6 +407,22 @@ def reload_peer_between_read_and_save():
     assert_equal((read_on_linux("ana"), read_on_linux("ben")), ("whole", ""))
     ana.reconnect()
     assert_refused(ana, "save_in_place", "a.blend")
+
+
+def kill_peer_within_a_save():
+    ana = Client("ana")
+    save_on_linux("a.blend", "first")
+    ana.read_file("a.blend")
+    file = ana.open("a.blend", READ | WRITE, smb.FILE_OVERWRITE)
+    file.write("half")
+    run_shell('kill -KILL $PEER_PID; while test -e /proc/$PEER_PID/exe; do sleep 0.05; done; pumalo cluster start --dir "$CLUSTER_DIRECTORY" peer1')
+    ana.session.setTimeout(25)  # smbd tests the locks before a write, which must not wait for the peer's timeout of 30 s.
+    for call in lambda: file.write("rest"), file.close:
+        with expect_status("IO_DEVICE_ERROR"):
+            call()
+    assert_equal(read_on_linux("a.blend"), "first")
+    ana.save_in_place("a.blend", "whole")
+    assert_equal(read_on_linux("a.blend"), "whole")
 
 
 def replace_session_within_a_save():
