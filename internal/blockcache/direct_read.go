@@ -1,7 +1,6 @@
 package blockcache
 
 import (
-	"os"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,11 +9,11 @@ import (
 	"github.com/pumalo/pumalo/internal/blockbuffer"
 )
 
-// readDirect returns the block at location of file, for the duration of scope, without adding it to the page cache. The mount
-// has pages of its own, another peer needs each block once, and new pages cost more than the read (journal/disk-cache.md).
+// readDirect returns the block at location of file, for the duration of scope, without adding it to the page cache. A
+// peer that is behind a crowd needs each block once, and new pages cost more than the read (journal/block-buffers.md).
 // After false the caller must read through the page cache, as on a file system without O_DIRECT.
 func readDirect(file vfs.File, location location, scope *blockbuffer.Scope) (data []byte, buffer *blockbuffer.Buffer, isRead bool) {
-	if file.Fd() == vfs.InvalidFd || isResident(file, int64(location.offset)+int64(location.size/2)) {
+	if file.Fd() == vfs.InvalidFd {
 		return nil, nil, false
 	}
 	start := int(location.offset % directAlignment)
@@ -31,15 +30,4 @@ func readDirect(file vfs.File, location location, scope *blockbuffer.Scope) (dat
 		return nil, nil, false
 	}
 	return pages[start:end:end], buffer, true
-}
-
-// isResident reports whether the page cache has the byte at offset of file. A direct read would first wait for its writeback.
-func isResident(file vfs.File, offset int64) bool {
-	page, err := unix.MmapPtr(int(file.Fd()), offset&^int64(os.Getpagesize()-1), nil, 1, unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return false
-	}
-	var state byte
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(page), 1, uintptr(unsafe.Pointer(&state)))
-	return unix.MunmapPtr(page, 1) == nil && errno == 0 && state&1 != 0
 }

@@ -235,7 +235,7 @@ func (d *diskTier) readStoredBytes(location location, scope *blockbuffer.Scope, 
 		return nil, nil, err
 	}
 	defer file.Close()
-	if location.size > smallBlockLimit {
+	if origin == originServing && location.size > smallBlockLimit {
 		if data, buffer, isRead := readDirect(file, location, scope); isRead {
 			return data, buffer, nil
 		}
