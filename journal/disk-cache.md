@@ -112,3 +112,48 @@ in the next frame, and so displaced a kept one. These runs have the cache on `tm
 | Before | 0.47, 0.50, 0.47 | 0.52, 0.46, 0.47 |
 | Skipped blocks count as evicted | 0.48, 0.51 | 0.41, 0.44 |
 | And probation batches are joined and use the page cache, while evicted files are removed beside the next write (not measured apart) | 0.43, 0.44, 0.41, 0.43, 0.52 | 0.39, 0.39, 0.40, 0.39, 0.39 |
+
+## The next frame on a fast disk
+
+A real reader with eight cores took [2.6-4.9 times ext4's time](time-at-full-size.md#one-render-node-on-a-real-link), and half of its peer's CPU time was `pread`. All runs here confine the peer and the task to eight cores.
+
+### Blocks were evicted before their use
+
+`O_DIRECT` was tried again, because a program that only reads the segments in random blocks of 256 KiB got 2.5-3.6 GB/s with it, for 0.2-0.4 CPU seconds, against 1.5-1.7 GB/s and 1.0-1.9 s through the page cache.
+The peer then read 1.5-1.65 times the shot from the disk. The page cache had hidden that: each of 64 streams brings 8 MiB ahead into memory, the memory tier evicts those blocks before their use, and they are copied and hashed twice.
+
+| Option | Verdict |
+|---|---|
+| Read only 2 MiB ahead from the disk | The shot is read once. But a lone stream needs the 8 MiB |
+| Evict delivered blocks first | Not built. The windows alone can exceed the tier |
+| 2 MiB for 4 s after the unread blocks have reached a quarter of the tier | On main for minutes. A lone read of 1 GiB just after a frame took 1.19-1.38 s instead of 0.59-0.67 |
+| **2 MiB while the unread blocks of all windows, refused ones included, exceed half of the tier** | Chosen. It ends with the streams |
+
+| 1.6 GB, `memory_cache = "384MiB"`, load average 90, three alternating runs | Before | After |
+|---|---|---|
+| Blocks read from the disk cache in four frames | 37,297, 36,732, 37,744 | 31,051, 30,932, 31,165 |
+| The peer's CPU seconds for a frame | 3.17, 3.03, 3.22 | 2.56, 2.91, 2.84 |
+| Next frame through `pumalo run`, s; ext4 took 0.75-1.14 that hour | 1.29, 1.35, 1.25 | 1.07, 1.24, 1.11 |
+| A lone read of 300 MiB just afterwards, s | 0.37, 0.28, 0.28 | 0.27, 0.30, 0.28 |
+
+### What stands in the way
+
+A quiet machine, a shot of 2.5 GB and the default `memory_cache`, in three alternating runs. The second and third rows have the third option above.
+
+| Median of frames 2 to 4, s | `pumalo run` | Its peer's CPU seconds | The mount | Its peer's |
+|---|---|---|---|---|
+| Before | 1.20, 1.25, 1.18 | 5.5, 5.8, 5.8 | 1.42, 1.48, 1.43 | 8.0, 7.2, 7.1 |
+| Bounded windows | 1.16, 1.27, 1.25 | 5.5, 5.8, 5.9 | 1.37, 1.45, 1.48 | 6.4, 6.8, 6.8 |
+| And `O_DIRECT` for large blocks that the page cache lacks (the commit "Try direct reads of the disk cache's large blocks") | 1.72, 1.74, 1.72 | 6.2, 5.7, 6.2 | 1.80, 1.85, 1.72 | 7.0, 7.4, 6.9 |
+| ext4 | 0.60, 0.63, 0.59 | | | |
+
+**That is 2.0 and 2.4 times ext4's time, and the aim was 1.5.** With this much memory the bound gains no time. The wrong guess, for the second time, was that direct reads would save CPU time.
+
+The cores are the limit. The peer's 5.7 CPU seconds and the task's own 2.7, at the 1.15 s for a GiB that it takes on ext4, fill eight cores for 1.05 s. At 1.5 times ext4's time the peer could take 4.5 s, with no core ever idle.
+On the busy machine its time was 33% `pread`, 18% the reply's copy into the kernel's pages, and 15% the hash. ext4 has none of the three, since the disk writes into the pages that the task reads.
+
+| Option | Verdict |
+|---|---|
+| `RWF_DONTCACHE` | Slower than plain reads in the small program: 1.4-1.5 GB/s |
+| Hashing and replying from a mapping of the segment | Not built. It saves one copy, 12% of that profile. But a disk error becomes a `SIGBUS`, an encrypted cache cannot use it, and the memory tier would hold mappings |
+| Passthrough to a cached file | Not built. It needs whole files on the disk, and no read would be checked against its hash |

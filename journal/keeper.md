@@ -55,6 +55,18 @@ All on a shared machine with 32 cores and Linux 7.3, whose load average was 100 
 In the last of those reloads the old program took 0.24 s to stop, and the new one 0.33 s to open its store and join the overlay. The other 0.8 s restored the tables,
 on one goroutine. That could overlap the start of the other services.
 
+### The journal's cost on a quiet machine
+
+Warm files a second, each with three failed lookups, a `stat`, an open, a read and a close. A temporary switch turned the journal off. Three runs each had the order on, off, off, on.
+
+| Threads | With the journal: mean; range | Without | Cost |
+|---|---|---|---|
+| 1 | 3,311; 3,027-3,574 | 3,469; 3,252-3,652 | 4.5% |
+| 8 | 16,826; 15,956-17,901 | 16,954; 16,475-17,564 | 0.8% |
+| 32 | 41,556; 39,648-43,640 | 43,243; 41,101-44,670 | 3.9% |
+
+That is within the 5%, but the ranges overlap and are wider than the margin. Nine alternating pairs on one thread of a busy machine had medians of 5,974 with it and 6,377 without, and means of 6,301 and 6,326.
+
 ## An independent test
 
 An independent tester (a model) used programs of its own on one ring member and four peers. About 28 processes on two mounts read, listed, mapped, saved in place and by rename, appended, locked and used SQLite.

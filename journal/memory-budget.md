@@ -43,3 +43,15 @@ one round trip of 23 µs for each file, so ext4's 2.9 s are out of reach. A rand
 
 Those kernels cannot be asked to prune, so the peer keeps about 1.1 KB for each file that they remember, and the journal 256 bytes. By the kernel's source as remembered, a remount drops every unused inode. It was not built:
 it needs root, drops the pages of every shot, and waits for writeback in a thread that a kill could not end.
+
+## `cat` of a million files, without the other trees
+
+The row of 1,506 MiB was from a peer that also stored the other seven million files, and had 592 MiB before the walk. With only the million in the cluster, four `cat` processes, and one run each:
+
+| Peer | RSS at the start, MiB | Peak | Live heap, MB |
+|---|---|---|---|
+| Without storage | 65 | 1,274 | 724 |
+| Stores every block, whose index has 59 MB | 254 | 1,300 | 743 |
+
+Both are within the 1,368 MiB. **The bound does not hold for a peer that stores millions of blocks more.** Their index is live heap that no budget shrinks, and the collector's headroom is at least a quarter of the live heap.
+Smaller inodes would save about 20 MB of the 138 MiB. Giving the index a share of `memory_cache` would keep the bound, and slow every load on the peers that store most. Neither was built.

@@ -55,7 +55,18 @@ With the peer and four callers on the same two cores, where no mutex spins, the 
 calls, mostly the two context switches of a request. `Journal.Save` was 0.6-1% of the peer's CPU time, so the keeper's journal is well within its 5%.
 
 After the quiet machine's runs, the table of contended directories got a lock-free check and the predictor's queue a spinning mutex. Neither was timed. What stands in the way is `openfile.Table`'s one mutex,
-which a file takes about 35 times, and probably the number of readers. Adding one after 4 changes of the caller instead of 16, and keeping it for 150 µs instead of 30, could be judged only on a quiet machine, and was not.
+which a file takes about 35 times, and probably the number of readers. Adding one after 4 changes of the caller instead of 16, and keeping it for 150 µs instead of 30, gained nothing on a quiet machine:
+
+| Changes of the caller; µs that a surplus reader stays | Thousand files a second on 32 threads, three runs |
+|---|---|
+| 16; 30 (kept), first and last in each run | 41.7, 39.7, 39.6; 43.6, 42.7, 42.0 |
+| 4; 30 | 41.1, 43.2, 38.9 |
+| 16; 150 | 41.6, 41.3, 38.6 |
+| 4; 150 | 41.1, 39.2, 38.8 |
+| 2; 400 | 41.2, 40.1, 40.2 |
+| `fuse-limit` | 58.8, 52.3, 56.9 |
+
+**That is 74% of the limit.** The eighth request leaves 87.5%, so 80% allows the handlers 9% more time than the empty ones of `fuse-limit` with their round trips. They are 39% of the peer's CPU time, and no part of them exceeds 5%.
 
 Reading `/proc/PID/statm` with four system calls instead of `os.ReadFile` took 8.4-9.7 µs against 14.5-17.6. Such reads were 2% of a peer's CPU time under saves and loads.
 

@@ -85,3 +85,6 @@ on paths with six names inside the tree:
 
 **That is 59-67% of ext4, and the aim was 70%.** In a profile, `fuse_permission` and what it calls take 16% of the time, and `fuse_dentry_revalidate` 8%. They run for
 each name of each path, and ext4 needs neither. Only a mount without `default_permissions` would skip a part of that, and it would check no permissions.
+
+On a quiet machine, 32 threads read 990, 974 and 1,000 thousand files a second in `pumalo run`, and 819, 799 and 859 on ext4, in three alternating runs of 2 s. **There the aim is met**, with 116-122%.
+No code of that path had changed. One run at a load average of 100 gave 90%. Why ext4 is slower there than above was not traced, and one thread was not measured again.
