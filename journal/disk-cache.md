@@ -136,6 +136,16 @@ The peer then read 1.5-1.65 times the shot from the disk. The page cache had hid
 | Next frame through `pumalo run`, s; ext4 took 0.75-1.14 that hour | 1.29, 1.35, 1.25 | 1.07, 1.24, 1.11 |
 | A lone read of 300 MiB just afterwards, s | 0.37, 0.28, 0.28 | 0.27, 0.30, 0.28 |
 
+| The same on a quiet machine, with 2.5 GB; ext4 takes 0.62 s | Before | After |
+|---|---|---|
+| `pumalo run`, s | 1.35, 1.29, 1.26 | 1.39, 1.30, 1.38 |
+| Its peer's CPU seconds | 6.9, 6.6, 6.1 | 6.1, 5.9, 6.2 |
+| The mount, s | 1.54, 1.60, 1.57 | 1.50, 1.50, 1.50 |
+| Its peer's CPU seconds | 9.3, 8.1, 8.0 | 7.4, 7.2, 7.4 |
+| A lone read of 1 GiB just afterwards, s | 0.64, 0.62, 0.64 | 0.66, 0.68, 0.60 |
+
+So it saves 7-14% of the peer's CPU time, and **no time that these runs show**: the mount is 5% faster, and the task 5% slower.
+
 ### What stands in the way
 
 A quiet machine, a shot of 2.5 GB and the default `memory_cache`, in three alternating runs. The second and third rows have the third option above.

@@ -90,7 +90,7 @@ A peer that is not root reloads without a mount. With one it was not tested, bec
 
 ## Open
 
-- Linux 6.1 and 5.14 were not tested. Nothing here is newer than 4.20, by the kernel's source as remembered.
+- test/reload passes on Linux 6.1, in its short form. Blender was not run there, and 5.14 was not tested. Nothing here is newer than 4.20, by the kernel's source as remembered.
 - A command other than `pumalo run` that starts during the pause fails, and so does a task that is just entering its namespace.
 - A resumed task view is not shared or advanced, and idle views end, so the next task starts with a cold kernel cache.
 - On a kernel whose FLUSH takes the inode's lock, a child still cannot close a file that has a WRITE waiting for the peer.

@@ -108,6 +108,25 @@ One writer made 359-443 MB/s against 358-463 without offloading, and eight 520-5
 On saturated cores, 65-90% of the remaining time is in calls of over 2 ms, in which a thread probably waits for a core: the peer is one scheduling group, whose share its uploads divide. Garbage collection stops the
 peer for 6% of the time, because it allocates 1.5 GB/s. The copies take 19%.
 
+### With the holders on other cores
+
+On a quiet machine the render node had 16 cores, and the ring and the holders the other 16. Seconds for the load, in three runs:
+
+| | Alone | Beside eight writers, twice in each run | Collections; the peer's peak MiB |
+|---|---|---|---|
+| Writers on `tmpfs`, as a control | 0.34-0.39 | 0.46, 0.42; 0.40, 0.43; 0.41, 0.38 | |
+| Writers on the mount | 0.34-0.39 | 1.39, 1.31; 1.47, 1.52; 1.64, 1.81 | |
+| With more readers: one after 4 changes of the caller, which stays for 150 µs | 0.30-0.41 | 1.52, 1.47; 1.43, 1.61; 1.46, 1.59 | |
+| Unchanged, in a second series | 0.36-0.40 | 2.00, 1.37; 1.73, 2.18; 1.69, 1.36 | 44; 565 |
+| The heap may use its whole budget while it allocates over 256 MiB/s | 0.35-0.41 | 1.74, 2.10; 2.15, 2.61; 1.51, 1.32 | 16; 1,150 |
+| `GOGC=3000` | 0.35-0.45 | 2.05, 2.34; 2.61, 2.05; 1.50, 1.80 | 2; over 3,000 |
+
+**That is 4 to 5 times, and the aim was 2.** The cause is in the peer, since the control costs 1.15 times. **A wrong guess: the collector.** On a busy machine, hardly collecting had cut the time in calls
+of over 3 ms to a third. So pooling the written blocks, which are 73% of what the peer allocates, would not help this.
+
+Alone, 69% of the files take under 100 µs for an open, a read and a close. Beside the writers 20% do, half take 0.2-1 ms, and those over 3 ms have only 22% of the time. That fits a wait behind WRITEs: the kernel has one queue for each mount,
+and a reader copies each megabyte while it receives it. We did not trace those waits. A task of `pumalo run` reads through a connection of its own, and a warm one makes no request.
+
 Beside 300 reads that wait for stopped holders, an open, read and close took 89 and 105 µs, against 111 and 85 before and after.
 
 ## A directory on the path that changes

@@ -60,3 +60,19 @@ Files that were never opened have no pages, and 16,384 are kept. Opened ones hav
 
 The live heap fell from 655 to 267 MB. The inodes have left its largest items, and about 90 MB of the rest are profiles. The RSS still grows,
 and [a million files](memory-budget.md) were measured only later. Pinned mounts and views prune nothing, because they do not see which inodes the kernel uses.
+
+## Applications, against 62e90e5
+
+`tools/time-applications` with Blender 3.4.1, OpenImageIO 2.4.7 and conda-forge's OpenUSD, on six peers, at a load average of 55 to 130. Medians in ms of five alternating runs, and of twenty more for the rows that seemed slower:
+
+| A mount's first use; again | 62e90e5 | Now |
+|---|---|---|
+| Blender | 1,758; 1,614 | 1,608; 1,498 |
+| `usdcat`, five runs | 167; 181 | 204; 222 |
+| Twenty | 242; 202 | 223; 165 |
+| Python | 542; 441 | 515; 430 |
+| `ls -lR` | 157; 115 | 150; 88 |
+| `find`, five runs | 47; 16 | 40; 24 |
+| Twenty | 50; 21 | 38; 33 |
+
+Single runs differ up to fivefold. The second `find` was slower in both series. A script that repeats it on twelve trees did not confirm that: 26, 25, 24, 25 and 22 ms before, and 24, 26, 26, 25 and 26 now.

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -110,7 +112,7 @@ func TestChangesWaitThroughAnOutageAndBlockNoRead(t *testing.T) {
 			for start := time.Now(); time.Since(start) < outageDuration && !t.Failed(); {
 				c.AssertOutput(`cd $A; ls mode d >/dev/null; cd d; stat * >/dev/null
 					test ! -e absent -a ! -e directory -a ! -e ../mode/absent
-					grep -c . closed; cat closed synced scene.blend@ unlinked replaced job.log`,
+					grep -c . closed; cat closed; `+detachCloseBeforeLinux7(t, "cat synced", len("Synced"))+`; cat scene.blend@ unlinked replaced job.log`,
 					"1\nnewSyncednew sceneunlinkedreplacedline\nappended")
 			}
 			c.MustRun(`until test -e child-ran; do sleep 0.01; done; test ! -e finished`)
@@ -242,11 +244,38 @@ for count in range(1, 161): os.write(descriptor, os.urandom(1 << 20)); write_fil
 os.close(descriptor)`)
 	cluster.Kill("peer3")
 	beginWrites()
-	c.MustRun(`until test -s progress; do sleep 0.01; done
+	const readDirectly = `python3 -c "import mmap, os; os.readv(os.open('$A/f', os.O_DIRECT), [mmap.mmap(-1, 1 << 20)]); os.write(1, b'read')"`
+	c.AssertOutput(`until test -s progress; do sleep 0.01; done
 		previous=0; until [ "$previous" = "$(cat progress)" ]; do previous=$(cat progress); sleep 2; done; test $previous -lt 160
-		dd if=$A/f iflag=direct bs=1M count=1 of=/dev/null status=none`)
+		`+detachCloseBeforeLinux7(t, readDirectly, len("read")), "read")
 	cluster.Restart("peer3")
 	require.NoError(t, waitForWrites())
+}
+
+// detachCloseBeforeLinux7 returns a command that prints the byteCount bytes of command. On a kernel that may have the issue of
+// TestReadersCloseDoesNotWaitForASync, it does not wait for the end of command.
+func detachCloseBeforeLinux7(t *testing.T, command string, byteCount int) string {
+	var majorVersion int
+	_, err := fmt.Sscanf(readFile(t, "/proc/sys/kernel/osrelease"), "%d.", &majorVersion)
+	if require.NoError(t, err); majorVersion >= 7 {
+		return command
+	}
+	return fmt.Sprintf("head -c %d <(%s 2>/dev/null)", byteCount, command)
+}
+
+func TestReadersCloseDoesNotWaitForASync(t *testing.T) {
+	cluster, c := startClusterWithoutSpareHolders(t, 10*testcluster.Timeout)
+	writeFile(t, c.B+"/f", "old")
+	writer, beginSync, waitForSync := startScript(t, c, `descriptor = os.open(A + "/f", os.O_WRONLY); os.write(descriptor, b"new"); wait_for_test(); os.fsync(descriptor)`)
+	cluster.Kill("peer3")
+	defer func() {
+		cluster.Restart("peer3")
+		require.NoError(t, waitForSync())
+	}()
+	beginSync()
+	c.MustRun(fmt.Sprintf(`until grep -q '^%d ' /proc/%d/syscall; do sleep 0.01; done`, unix.SYS_FSYNC, writer.Pid))
+	reader := c.NewCommand(`cat $A/f >/dev/null; true`)
+	testenv.ExpectFailure(t, "close-waits-for-a-sync-on-older-kernels", 20*time.Second, func(context.Context) error { return reader.Run() })
 }
 
 func TestKillOrStopEndsAWaitingCloseAndKeepsItsContent(t *testing.T) {

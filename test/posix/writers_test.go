@@ -245,7 +245,8 @@ exporter = Process().run("for name, flags in ('/t.tmp', os.O_WRONLY | os.O_CREAT
 save_file(B + "/s.blend", b"colleague")
 save_file(B + "/moved", b"base")
 mover = Process().run("read_file(A + '/moved')")
-save_file(B + "/moved", b"colleague")
+two_pages = b"colleague" * 500  # Before Linux 6.6, reading one byte counts as reading its page.
+save_file(B + "/moved", two_pages)
 mover.run("os.read(os.open(A + '/moved', os.O_RDONLY), 1); os.rename(A + '/moved', A + '/moved~')")
 run_step("kill")
 mover.run("write_file(A + '/moved', b'stale')")
@@ -257,7 +258,7 @@ writer = Process().run("d = os.open(A + '/cache.bin', TRUNCATE); os.write(d, b'u
 run_step("stop")
 assert_content(B + "/cache.bin", b"base")
 assert_content(B + "/job.log", b"line")
-assert sorted(list_conflicts()) == [("overwritten", b"colleague"), ("stopped", b"unsaved")]
+assert sorted(list_conflicts()) == [("overwritten", two_pages), ("stopped", b"unsaved")]
 reader.run("write_file(A + '/s.blend', b'stale')", "ESTALE")`, map[string]func(*testcluster.Cluster){
 		"kill": func(cluster *testcluster.Cluster) { cluster.Kill("peer1"); cluster.Restart("peer1") },
 		"stop": func(cluster *testcluster.Cluster) { cluster.Stop("peer1"); cluster.Restart("peer1") },
