@@ -76,3 +76,18 @@ and [a million files](memory-budget.md) were measured only later. Pinned mounts 
 | Twenty | 50; 21 | 38; 33 |
 
 Single runs differ up to fivefold. The second `find` was slower in both series. A script that repeats it on twelve trees did not confirm that: 26, 25, 24, 25 and 22 ms before, and 24, 26, 26, 25 and 26 now.
+
+## Linux 6.1
+
+All of test/reload and test/posix ran under `tools/test-on-linux-6.1`, with two or three emulated cores on a machine whose load average was 50 to 230. test/reload passed, and five tests of test/posix failed:
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestWriteThatWaitsForHoldersBlocksNoRead`, `TestChangesWaitThroughAnOutageAndBlockNoRead` | [A reader's `close` waits for the inode's lock](bugs/close-waits-for-a-sync-on-older-kernels.md) | Before Linux 7 they wait only for the bytes of that file, and pass |
+| `TestPeerRestartKeepsBasesAndUnsavedWrites` | It read one byte of nine, which before 6.6 counts as a reload, as documented | Its file has two pages, and it passes |
+| `TestConcurrentCalls`, in one run of two | A rename got `EBUSY`. The peer has one source of that, [a removal that waits a second for a slow change](bugs/slow-rename-commits-and-reports-enoent.md) | Unchanged |
+| `TestChangesAreVisibleOnAnotherMount` | 1,000 appends from two mounts exceeded the script's timeout of 2 minutes | **Still fails**, in both runs. Its sibling took 66 s for 400, so emulation may explain it. Natively they take 2.8-3.1 s, and 2.5-3.2 at 62e90e5 |
+
+`TestManyLockWaitersAreServed` had once been killed there. Its script took 54 s. With the four emulated cores on one real one it was killed at that timeout, which the test did not say, and now does. The first failure's log is gone,
+so that is its likely cause. The work is quadratic: 500, 1,000 and 2,000 waiters cost the peer 0.85, 2.3 and 7.4 CPU seconds natively. Each unlock reads the process's `maps`, which has two lines for each thread (37%), and schedules
+every waiter (12%). Parsing only the shared mappings brought 2.50, 2.32 and 2.31 s to 2.09, 2.03 and 2.06.
