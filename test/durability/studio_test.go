@@ -25,6 +25,7 @@ var (
 	seed            = flag.Uint64("seed", 1, "the seed")
 	simulatedDays   = flag.Float64("days", 10, "days for which the studio is simulated directly")
 	trajectoryCount = flag.Int("trajectories", 2000, "trajectories at each level of a splitting")
+	churnFactor     = flag.Float64("churn-factor", 0, "multiplies the rate of departures in TestScaledChurn; 0 skips that test")
 	comparesLayouts = flag.Bool("layouts", false, "run TestCompareLayouts")
 )
 
@@ -95,9 +96,28 @@ func TestStudioMeetsTargets(t *testing.T) {
 }
 
 func requireStudioTargets(t *testing.T, config Config) {
+	archived, lossRate, linkShare := estimateLosses(t, config)
+	require.Positive(t, archived.Mean, "the splitting did not reach a loss")
+	require.Greater(t, 1/lossRate, 1000*year)
+	require.LessOrEqual(t, getStudioStorageFactor(), 5.0)
+	require.Less(t, linkShare, 0.1)
+}
+
+// TestScaledChurn prints the estimates for the studio with another rate of departures.
+func TestScaledChurn(t *testing.T) {
+	if *churnFactor == 0 {
+		testenv.SkipOptional(t, "it only prints: go test ./test/durability -v -run ScaledChurn -churn-factor 10")
+	}
+	config := studio
+	config.DepartureRate *= *churnFactor
+	estimateLosses(t, config)
+}
+
+// estimateLosses logs its results. lossRate includes archived.
+func estimateLosses(t *testing.T, config Config) (archived Estimate, lossRate, linkShare float64) {
 	config.Code = NewProductCode(config, archive.DefaultDelay.Seconds())
 	result := SimulateCluster(config, *simulatedDays*day, *seed)
-	archived := EstimateArchivedLossRate(config, result, *trajectoryCount, *seed)
+	archived = EstimateArchivedLossRate(config, result, *trajectoryCount, *seed)
 	// A survivor needs another 0.5 s for the listings and the waiting blocks of the studio's large buckets.
 	window := Window{CopyCount: copyCount, BlockRate: studioBlockRate, ArchiveDelay: archive.DefaultDelay.Seconds(),
 		DrawReactionTime: func(random *rand.Rand) float64 { return DrawProductReactionTime(random) + 0.5 }}
@@ -107,15 +127,12 @@ func requireStudioTargets(t *testing.T, config Config) {
 	holderDepartureRate := copyCount * config.DepartureRate
 	substituted := GetSubstituteLossRate(config, float64(config.PeerCount*config.BucketCount)*holderDepartureRate, 0.1, 8) +
 		GetSubstituteLossRate(config, studioBlockRate*holderDepartureRate*(config.DetectionTime+config.GracePeriod), 0.1, 40)
-	lossRate, linkShare := archived.Mean+unarchived.Mean+substituted, getLinkShare(config, result)
+	lossRate, linkShare = archived.Mean+unarchived.Mean+substituted, getLinkShare(config, result)
 	t.Logf("a bucket has no whole copy every %.0f hours; %.1f%% of the fragments are missing", result.Duration/hour/float64(result.NoCopyCount), 100*result.MissingFragmentShare)
-	t.Logf("a loss every %.0f years: of archived data every %s, of unarchived data every %s, and at a substitute every %.2g years",
+	t.Logf("a loss every %.4g years: of archived data every %s, of unarchived data every %s, and at a substitute every %.2g years",
 		1/lossRate/year, formatLossRate(archived), formatLossRate(unarchived), 1/substituted/year)
 	t.Logf("the data and its history take %.3f times their size, and repair %.1f%% of a link", getStudioStorageFactor(), 100*linkShare)
-	require.Positive(t, archived.Mean, "the splitting did not reach a loss")
-	require.Greater(t, 1/lossRate, 1000*year)
-	require.LessOrEqual(t, getStudioStorageFactor(), 5.0)
-	require.Less(t, linkShare, 0.1)
+	return archived, lossRate, linkShare
 }
 
 func TestCompareLayouts(t *testing.T) {
