@@ -26,6 +26,7 @@ var (
 	simulatedDays   = flag.Float64("days", 10, "days for which the studio is simulated directly")
 	trajectoryCount = flag.Int("trajectories", 2000, "trajectories at each level of a splitting")
 	churnFactor     = flag.Float64("churn-factor", 0, "multiplies the rate of departures in TestScaledChurn; 0 skips that test")
+	repairFactor    = flag.Float64("repair-factor", 1, "divides repair_grace_period in TestScaledChurn, and multiplies repair_rate up to the link's")
 	comparesLayouts = flag.Bool("layouts", false, "run TestCompareLayouts")
 )
 
@@ -110,6 +111,7 @@ func TestScaledChurn(t *testing.T) {
 	}
 	config := studio
 	config.DepartureRate *= *churnFactor
+	config.GracePeriod, config.RepairRate = config.GracePeriod / *repairFactor, min(config.RepairRate**repairFactor, config.LinkRate)
 	estimateLosses(t, config)
 }
 
@@ -128,7 +130,8 @@ func estimateLosses(t *testing.T, config Config) (archived Estimate, lossRate, l
 	substituted := GetSubstituteLossRate(config, float64(config.PeerCount*config.BucketCount)*holderDepartureRate, 0.1, 8) +
 		GetSubstituteLossRate(config, studioBlockRate*holderDepartureRate*(config.DetectionTime+config.GracePeriod), 0.1, 40)
 	lossRate, linkShare = archived.Mean+unarchived.Mean+substituted, getLinkShare(config, result)
-	t.Logf("a bucket has no whole copy every %.0f hours; %.1f%% of the fragments are missing", result.Duration/hour/float64(result.NoCopyCount), 100*result.MissingFragmentShare)
+	t.Logf("a bucket has no whole copy every %.3g hours; %.1f%% of the fragments are missing; %d buckets were lost",
+		result.Duration/hour/float64(result.NoCopyCount), 100*result.MissingFragmentShare, result.LostBucketCount)
 	t.Logf("a loss every %.4g years: of archived data every %s, of unarchived data every %s, and at a substitute every %.2g years",
 		1/lossRate/year, formatLossRate(archived), formatLossRate(unarchived), 1/substituted/year)
 	t.Logf("the data and its history take %.3f times their size, and repair %.1f%% of a link", getStudioStorageFactor(), 100*linkShare)
