@@ -38,6 +38,7 @@ type delivery struct {
 type batch struct {
 	token      purgefence.Token // from before the blocks were read
 	cost       int
+	isDepleted bool // see round.isDepleted
 	holders    []*remoteHolder
 	deliveries map[*remoteHolder][]*delivery
 	bySet      map[*remoteSet]*delivery
@@ -94,11 +95,23 @@ func (r *round) encodeBlock(work *blockWork, target *batch) {
 		sendingCost += len(f.Encoded) + fragmentCost
 	}
 	target.cost += max(sendingCost, len(data)/ReadCostDivisor)
+	target.isDepleted = target.isDepleted || r.isDepleted(work)
 }
 
-// waitToSend waits for the round's limiter and, unless it is urgent, for the peer's loads and throttle. It reports false if ctx ended.
-func (r *round) waitToSend(ctx context.Context, byteCount int) bool {
-	return (r.isUrgent || r.Replicas.GetThrottle().WaitForDeferrableBytes(ctx, byteCount)) && goroutine.WaitForTokens(ctx, r.limiter, byteCount)
+// isDepleted reports whether a block has fragments, but has lost over half of its parity. Its repair gets the full
+// repair rate, because at several times the usual churn the background rate falls behind for good (journal/next-limits.md).
+func (r *round) isDepleted(work *blockWork) bool {
+	fragmentCount := bits.OnesCount64(work.bucket.answeredMask &^ work.lackingMask)
+	return !r.isForMirrors && fragmentCount > 0 && fragmentCount < r.code.GetSafeCount()
+}
+
+// waitToSend waits for a limiter and, unless the round is urgent, for the peer's loads and throttle. It reports false if ctx ended.
+func (r *round) waitToSend(ctx context.Context, byteCount int, isDepleted bool) bool {
+	limiter := r.limiter
+	if isDepleted {
+		limiter = r.urgentLimiter
+	}
+	return (r.isUrgent || r.Replicas.GetThrottle().WaitForDeferrableBytes(ctx, byteCount)) && goroutine.WaitForTokens(ctx, limiter, byteCount)
 }
 
 // selectAddMethod keeps an urgent round off the connections for blocks, where it could wait behind this peer's uploads.
@@ -120,7 +133,7 @@ func (r *round) sendBatch(ctx context.Context, sent *batch) {
 		for _, d := range sent.deliveries[holder] {
 			request.Additions = append(request.Additions, &d.addition)
 		}
-		if r.waitToSend(ctx, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, r.selectAddMethod(holder), request, responses[holder]) {
+		if r.waitToSend(ctx, sent.cost/len(sent.holders), sent.isDepleted) && r.callHolder(ctx, holder, r.selectAddMethod(holder), request, responses[holder]) {
 			r.metrics.sentBytes.Add(float64(request.SizeVT()))
 		}
 	})

@@ -101,8 +101,8 @@ func SimulateCluster(config Config, duration float64, seed uint64) ClusterResult
 
 func (c *cluster) newPeer() *peer {
 	return &peer{
-		copying:  transferQueue{clock: &c.eventQueue, maxActiveCount: c.MaxActiveTransfers, urgentSpeed: min(c.UrgentRateFactor, c.LinkRate/c.RepairRate)},
-		encoding: transferQueue{clock: &c.eventQueue, maxActiveCount: 1, urgentSpeed: 1},
+		copying:  transferQueue{clock: &c.eventQueue, maxActiveCount: c.MaxActiveTransfers, isUrgent: hasLastCopy, urgentSpeed: min(c.UrgentRateFactor, c.LinkRate/c.RepairRate)},
+		encoding: transferQueue{clock: &c.eventQueue, maxActiveCount: 1, isUrgent: c.isDepleted, urgentSpeed: c.Code.DepletedRateFactor},
 	}
 }
 

@@ -49,6 +49,9 @@ type Code struct {
 	RepairDelay     float64
 	// ReadRate and SendRate limit the bytes of whole copies that one peer encodes, and those that it transfers for that.
 	ReadRate, SendRate float64
+	// DepletedRateFactor multiplies both while the peer has a bucket with fewer than SafeCount fragments to repair.
+	DepletedRateFactor float64
+	SafeCount          int
 	// GroupCount is the number of distinct sets of fragment holders.
 	GroupCount int
 }
@@ -60,6 +63,7 @@ func NewProductCode(config Config, archiveDelay float64) Code {
 		RequiredCount: code.DataCount, FragmentCount: code.Width, FragmentShare: 1 / float64(code.DataCount),
 		RepairThreshold: code.GetRepairThreshold(), RepairDelay: placement.AbsenceGraceFactor*config.GracePeriod + archiveDelay/2,
 		ReadRate: archive.ReadCostDivisor * sendRate, SendRate: sendRate, GroupCount: 1 << placement.MaxGroupBits,
+		DepletedRateFactor: archive.BackgroundRateDivisor, SafeCount: code.GetSafeCount(),
 	}
 }
 

@@ -92,6 +92,10 @@ func (c *cluster) repairFragments(b *bucket) {
 	}})
 }
 
+func (c *cluster) isDepleted(t *transfer) bool {
+	return bits.OnesCount64(t.bucket.fragmentMask) < c.Code.SafeCount
+}
+
 func (c *cluster) getMissingFragmentShare() (share float64) {
 	for _, b := range c.buckets {
 		share += 1 - float64(bits.OnesCount64(b.fragmentMask))/float64(c.Code.FragmentCount)

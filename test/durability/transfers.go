@@ -12,12 +12,11 @@ type transfer struct {
 	finish        func()
 }
 
-func (t *transfer) isUrgent() bool { return t.bucket.countCopies() <= 1 }
-
 // transferQueue shares a peer's rate among transfers, and starts those of the buckets with the fewest copies first.
 type transferQueue struct {
 	clock          *eventQueue
 	maxActiveCount int
+	isUrgent       func(*transfer) bool
 	urgentSpeed    float64 // while any transfer is urgent
 
 	waiting, active []*transfer
@@ -48,7 +47,7 @@ func (q *transferQueue) update() {
 		return
 	}
 	q.speed, q.updateTime = 1/float64(len(q.active)), q.clock.now
-	if slices.ContainsFunc(q.active, (*transfer).isUrgent) || slices.ContainsFunc(q.waiting, (*transfer).isUrgent) {
+	if slices.ContainsFunc(q.active, q.isUrgent) || slices.ContainsFunc(q.waiting, q.isUrgent) {
 		q.speed *= q.urgentSpeed
 	}
 	next, generation := slices.MinFunc(q.active, func(a, b *transfer) int { return cmp.Compare(a.remainingTime, b.remainingTime) }), q.generation
@@ -60,3 +59,5 @@ func (q *transferQueue) update() {
 		}
 	})
 }
+
+func hasLastCopy(t *transfer) bool { return t.bucket.countCopies() <= 1 }
