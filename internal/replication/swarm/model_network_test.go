@@ -8,7 +8,6 @@ import (
 // These costs are for each side, on one core. They approximate the virtual machines of journal/swarm.md, with their tunnel.
 const (
 	coreCount          = 2
-	handshakeCost      = 3 * time.Millisecond
 	linkBytesPerSecond = 62.5e6
 	roundTrip          = 3 * time.Millisecond
 )
@@ -87,7 +86,7 @@ func (m *machine) getLinkDuration(size int) time.Duration {
 func (m *machine) sendRequest(target *machine, size int, receive func()) {
 	connectTime, isDialed := m.connectTimes[target]
 	if !isDialed {
-		connectTime = max(m.compute(handshakeCost), target.compute(handshakeCost)) + 3*roundTrip
+		connectTime = max(m.compute(*handshakeCost), target.compute(*handshakeCost)) + 3*roundTrip
 		m.connectTimes[target] = connectTime
 	}
 	if connectTime <= m.clock.now {

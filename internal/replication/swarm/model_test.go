@@ -36,6 +36,7 @@ var (
 	linkRate       = flag.Float64("link-rate", linkBytesPerSecond, "bytes that a peer sends in a second")
 	zoneRate       = flag.Float64("zone-rate", 4*linkBytesPerSecond, "bytes that a zone sends to the others in a second")
 	messageCost    = flag.Duration("message-cost", 200*time.Microsecond, "processor time of a message, at each end")
+	handshakeCost  = flag.Duration("handshake-cost", 3*time.Millisecond, "processor time of a new connection, at each end")
 	gibibyteCost   = flag.Duration("gibibyte-cost", 9*time.Second, "processor time of a GiB, at each end")
 	readCost       = flag.Duration("read-cost", 7*time.Second, "processor time in which a task reads a GiB through the mount")
 	fileCost       = flag.Duration("file-cost", time.Millisecond, "processor time in which a task opens a file")
