@@ -24,7 +24,7 @@ the cost of requests that then decided on real machines.
 | `crowd` | Every peer but the uploader loads one new shot at the same instant |
 | `farm` | Each loads two of eight shots of Zipf popularity, with Poisson arrivals at half of its link's capacity |
 | `halves`, `random` | Each loads one of two halves of the shot, or its files in its own random order |
-| `killed`, `paused`, `slowed` | A third into the link's time, 5% of the readers die, fall silent, or drop to a tenth of their rates. The report covers the others |
+| `killed`, `paused`, `slowed` | A third into the link's time, or at `-fault-time`, 5% of the peers die, fall silent, or drop to a tenth of their rates. The report covers the others |
 
 Times are given over the **link's time**, in which the task's bytes cross one link. A reader stores 3/N of the blocks itself,
 so with 32 peers it receives 0.91 of the shot, and a ratio below 1 is possible. `-progress-interval` shows when the links are idle.
@@ -122,3 +122,5 @@ of each peer, on a queue of events. It is deterministic. A crowd of 128 peers an
 
 A real crowd of 245 at d513ad4 took 1.34 times the link's time at the median and 1.95 at p99, and its layers 1.4 s. The model with 96 peers and 512 MiB has 1.20, 1.75 and 1.1 s.
 Its farm is twice as fast as the real one, whose tasks also waited for the ring and for the archive's traffic. The stolen time was added after that run, so this is no blind test.
+
+[Faults, overload and the next scale](next-limits.md) has both models' results for 500 peers under faults, and for 3,000 peers.

@@ -23,7 +23,7 @@ The others' median/p99. The fault comes a third into the load, and a slowed peer
 
 | Crowd model, 500 Mbit/s | No fault | Killed | Paused | Slowed |
 |---|---|---|---|---|
-| 500 peers, 256 MiB | 4.60/4.88 | 4.61/4.94 | @P500@ | @S500@ |
+| 500 peers, 256 MiB | 4.60/4.88 | 4.61/4.94 | 4.62/4.95 | 4.64/5.03 |
 | 200 peers, 512 MiB | 8.82/9.34 | 8.90/9.34 | 9.01/9.53 | 8.90/9.43 |
 | 30 staggered tasks among 500 peers: 1,200 tiles, then 32 MiB | 1.39/1.47 | 1.39/1.44 | 1.48/1.62 | 1.51/1.60 |
 
@@ -37,7 +37,7 @@ The worst is 1.10 times. A paused holder costs each reader about one hedge, so r
 | Crowd, 1 of 20 peers, 100 Mbit/s, 128 MiB | 10.6, 10.5 | 11.2 | 14.4 | 15.1 |
 | The same with 96 MiB | 9.2, 7.9 | 10.1 | 8.8, 9.5 | 9.3, 8.8 |
 | Farm on archived shots, 1 of 20, 200 Mbit/s, 80 MiB | 0.57, 2.07 | 0.77 | 0.52, 0.74 | 4.6, on a machine with 1% idle |
-| The same, unarchived | @FB@ | | | @FS@ |
+| The same, unarchived | 0.59, 0.36 | | | 0.68, 2.5 |
 | Farm on unarchived shots, 2 of 32, 128 MiB, a read-ahead of 4 MiB | 1.3, 0.67 | | 3.3, 3.1 | 7.2, 0.98 |
 
 **On real processes the 15% is not shown.** The crowds took 1.0 to 1.4 times the mean without a fault, and the farms' tails up to 2.5 s more when paused, and 6 s when slowed. Two causes are known, apart from the noise.
@@ -45,7 +45,7 @@ The worst is 1.10 times. A paused holder costs each reader about one hedge, so r
 - **The urgent archiving of new blocks.** Both survivors of a bucket send its unarchived blocks at the full repair rate, and mostly the same ones: 490 to 660 MiB where about 260 are needed.
   The crowds of 96 MiB had 140 to 250 MiB of that, which is 0.6 to 1.0 s of every link. With 8 GiB unarchived on 495 peers it is 0.15 s, by calculation.
   Letting each survivor take half of the buckets first was not built: it delays the other half by up to a survey's timeout, and [the time to a loss](durability.md) has no such margin.
-- **A frame waits for a slow holder**, [by design](overload-feedback.md#substitutions-on-245-machines): 5.0 s at p99 against 0.34.
+- **A frame waits for a slow holder**, [by design](overload-feedback.md#substitutions-on-245-machines): 4.0, 5.0 and 9.3 s at p99, against 0.30 to 0.34. What delays the loads beside a slow peer was not traced.
 
 With about 860 copysets, 25 random peers of 495 have all copies of some bucket in 9% of the draws, by calculation. Its blocks are then readable only from the archive or a cache.
 
@@ -62,7 +62,8 @@ With about 860 copysets, 25 random peers of 495 have all copies of some bucket i
 
 Two zones are no slower, within a noise of 30%. Their link is used for under 1 s, so it is not the limit. The event model, at the full rates and with 512 MiB, has 4.90 s for two zones and 4.94 for one.
 
-[A zone without holders](peers-without-storage.md#the-read-ahead-had-no-room) took 24.1 and 23.8 s before, and takes @CZ@ now. The same peers without a zone take @NZ@.
+[A zone without holders](peers-without-storage.md#the-read-ahead-had-no-room) took 24.1 and 23.8 s before, at load averages of 134 and 115. It now takes 10.6, 9.3, 14.2 and 13.9 s at 135 to 160, and 9.2, 8.1 and 8.5 at about 70.
+Its ten readers need about 8 s to send 512 MiB to each other at 480 Mbit/s. Without a zone the holders help, and they take 6.5 and 7.2.
 
 ## Pushed until it breaks
 
@@ -109,10 +110,10 @@ Those costs assume about 16 cores. **A shot of 1 GiB takes 4.2/6.4 s, where the 
 | Layers, median/p99, with a third of the peers in that zone | 300 peers | 1,000 | 3,000 |
 |---|---|---|---|
 | A handshake takes 3 ms of two cores | 0.64/0.91 | 1.23/1.49 | 2.96/4.74 |
-| `-handshake-cost 375us`, as on 16 cores | | 0.43/0.53 | @H3000@ |
+| `-handshake-cost 375us`, as on 16 cores | | 0.43/0.53 | 0.73/0.84 |
 
 **The first limit is the handshakes at the holders of the first blocks.** Every reader dials one of their three holders before it has a neighbor, and all readers of a zone without holders dial the same one. So that time grows with the crowd.
-The full run kept the cost of two cores by mistake, and was not repeated. No model has the ring: 3,000 peers renew 30,000 leases a second, and a leader has served 41,000 to 89,000 reads.
+The full run kept the cost of two cores by mistake, and was not repeated; the other cells have a shot of 16 MiB. No model has the ring: 3,000 peers renew 30,000 leases a second, and a leader has served 41,000 to 89,000 reads.
 
 ## 500 million files
 
