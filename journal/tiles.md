@@ -109,7 +109,101 @@ The small shot fetched 161 and 175 MB with the changes to whole textures, and 16
 - That the first run of the planner's log showed a fault. The test cluster's small disk cache had limited all predictions to 12 MiB.
 - That a file of five times the bytes read may be fetched whole. A read of 4 MiB in each file of 20 MiB then fetched 1.47 times its bytes. A class with long runs no longer counts as tiled.
 
+## A starved reader
+
+On 245 machines cold loads took 5.7-6.5 s at the median and 15-21 s at p99, on the machines that lost half of their CPU time. Twelve sampled peers had waited for 1,130-1,700 tiles in each task, where a profile should leave 1,000.
+
+### Method
+
+One machine. A peer without storage and `pumalo bench farm` shared two cores, in a network namespace of their own. 32 peers and one ring member ran in another. This kernel has no `netem`, so a relay between two TUN devices
+added a round trip of 3 ms and limited each sender to 500 Mbit/s. It ran on the reader's cores, like the real tunnel. A real-time thread on each of those spun for 70% of the time, in random periods of about 10 ms. The guest's
+scheduler sees such a thread, and a host's steal it does not, so this is the milder case. The reader restarted with empty caches for each run. Others loaded the machine heavily, so the counts are more reliable than the times.
+
+| One cold task behind a profile, before the changes; seconds | Layers | Textures | Caches | A tile's request, ms |
+|---|---|---|---|---|
+| No spinner | 0.4-0.6 | 1.2-1.4 | 0.3-0.5 | 4.0-4.7 |
+| With the spinners | 1.4-1.9 | 3.1-4.3 | 0.9-1.8 | 10-13 |
+| The p99 of 245 machines, as differences of the phases' ends | 3.6-5.2 | 8.8-13.1 | 2.5-3.0 | Not measured |
+
+So the proportions are those of the real tail, at a third of its times. The reader's own link is unlimited, as there, and no other reader shares the senders, which flatters the caches.
+
+### The trace
+
+By `perf`, without the spinners. A task costs the peer 1.3-2.0 CPU seconds and 25,000 context switches, itself 0.5-0.7 and 22,000, and the relay 0.4 and 6,500.
+
+| | Round trips in sequence | The peer's context switches | The peer's CPU time |
+|---|---|---|---|
+| A tile that waits, with its share of the texture's other requests | One | Eight, of which three are threads of Go that find no work | 0.2 ms from the miss to the result |
+| A layer | None, after the 20-45 missed lookups of the start | About eight. Two of three replies let the caller preempt the FUSE reader | About 0.2 ms in its handlers, of which the open has a third |
+| A texture's open and header | None behind a profile | Not separated | |
+
+| % of the peer's CPU time | |
+|---|---|
+| FUSE requests; of that the tiles' fetches | 40; 10 |
+| Receiving responses | 21 |
+| Verifying and caching predicted blocks; the disk cache | 15; 6 |
+| Go's scheduler and monitor thread; growing stacks; its collector | 6; 2; 3 |
+| First touches of memory, within the rows above | At least 12 |
+
+**No cost stands out, but the number of tiles did.** Most tasks waited for 1,030-1,130, and some for 1,750-2,000 with the same profile. A log of the planner showed a different cause in each of the cases below. In all of them
+the allowance that should have fetched the small textures whole went elsewhere, or was not used.
+
+### Each change
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| A profile's batches load concurrently. The last, with whole caches, sometimes overtook the textures. No tiled file then seemed to precede the caches, and they took the room | A batch with whole files waits for its predecessors | Two of about 35 single tasks had waited for 1,797 and 1,835 tiles; one of them was traced. No later log showed this cause |
+| A profile offered the caches that two recent tasks had happened to read | Once a task skips over a quarter of the whole files, only those with the highest score are offered whole | Not measured apart |
+| Behind a running task, its caches took the room before the allowance rose | Distant whole files wait for that rise | Not measured apart |
+| The tiles of a small texture formed a run of a block by chance. That was the class's only run, so the class counted as streamed for the rest of the process | A class is streamed only if half of its files have a run | Two tasks in one process: 2,862 and 2,811 tiles before, 2,011 and 2,069 afterwards. On the fake tree 1,633 and 844 |
+| A load that began before the previous one had read its caches kept that one's debt | Later earnings pay it | On the fake tree 1,311 and 995 |
+| Wrong caches went on loading beside the right ones, when the link is the limit | Once a sparse task opens a class, its listed files get the walk's window. That now grows by the bytes that were used, and not by twice those | On the fake tree 36 and 1 MiB wasted during the caches |
+| The caches that one load had skipped stayed first in line for the next load's allowance. The previous change made that likelier | A new profile drops them | One second task in twelve had fetched 48 MiB of them, and waited for 1,983 tiles |
+| With reads of 8 KiB a tile took two or three requests in sequence | What has followed most tiles' first reads is proposed with the next | Textures in 2.03, 2.12 and 1.85 s against 2.33, 2.29 and 2.23, for the same bytes |
+
+### Together
+
+Two cold tasks in one process, 7 s apart, beside 60 saves a second, with the spinners. That interval is to these loads what 15 s is to the real tail's. All peers ran the same build, and the builds alternated three times, with three
+seeds each. They differ only in these changes. No answer was wrong.
+
+| Nine runs each | Before | After |
+|---|---|---|
+| Requests for tiles, both tasks | 1,892, 2,075, 2,794, 2,922, 2,952, 3,143, 3,152, 3,192, 3,382 | 1,930, 1,953, 2,001, 2,027, 2,046, 2,065, 2,094, 2,122, 2,714 |
+| The slower task's load, s | 6.1, 6.4, 7.4, 8.0, 8.4, 8.8, 9.2, 9.4, 9.6 | 5.3, 6.0, 6.4, 6.5, 6.5, 6.6, 6.6, 6.6, 9.3 |
+| The faster task's, least/median/most | 5.4/6.7/8.3 | 4.8/5.9/8.2 |
+| The peer's CPU seconds, median | 4.09 | 3.73 |
+| Fetched over read | 1.13-1.35 | 1.26-1.38 |
+
+The slow run afterwards was not traced. Its first task took over 8 s, so the two overlapped, and a load has little room until the one before it has read its caches.
+
+Random and reverse order, 64 threads, mappings and half-shared tiles gave the same counts before and after, within the spread of single runs.
+
+| What it costs elsewhere; no spinners, three alternating runs | Before | After |
+|---|---|---|
+| One reader of a whole shot, s: without a profile; behind one | 2.81, 2.60, 2.66; 2.40, 2.81, 2.34 | 2.91, 2.40, 2.48; 2.50, 2.43, 2.20 |
+| The small shot on six mounts without delay, median ms: cold; just published | 143, 254, 226; 186, 185, 214 | 133, 212, 197; 174, 200, 192 |
+| Its MB from peers | 191, 194, 189 | 192, 195, 200 |
+
+No crowd of many readers, and no separate machines, ran with these changes.
+
+### Not kept
+
+| Option | Measurement | Why not |
+|---|---|---|
+| Only 12 MiB of whole textures ahead of the task, so that they do not compete with the layers | Layers in 1.17 and 1.70 s against 1.38 and 1.80 with the spinners, and 0.49 twice against 0.43 and 0.57 without | Within the noise. Three of those four tasks waited for 1,450-1,600 tiles, and on a real link those bytes would delay the tiles |
+| Fetch a block whole although its header is cached, which saves two copies | 1% less CPU time in merges, and 37 MB fewer allocations | 2-3% more bytes, at a bound that holds narrowly |
+| Stacks of 32 KiB for FUSE readers and transfers, since the hash outgrows 16 | Growing stacks falls from 2.4 to 1.2% | Each blocked request would pay for it |
+| `GOMAXPROCS` of 2 or 3; a nice value 10 below the task's | 3.5-4.2 s against 4.1; 6.6 against 8.0, for a task that read 59 MiB less. One run each | No clear gain. `SCHED_BATCH` took 45 s, and `SCHED_RR` 18 |
+| More weight for a holder's first latency | On the fake clock, with one of twelve holders two round trips slower each way among 245: 4-24 delayed tiles of 1,000 against 18-31 | Readers already avoid starved holders: a tile takes 1.0-1.1 round trips |
+
+**Wrong guess:** that the hand-offs of a tile were the tail. A starved core runs in bursts, and a tile's request and response probably need two different bursts however few threads take part. No setting of the scheduler changed a tile's 10-13 ms much.
+
 ## What stands in the way
 
-A task behind a profile still waits for 1,000 tiles, which is 1.7 s at 6.9 ms, and the first tasks of a shot for 1,200 or more. Only a looser bound on waste removes more. The slowest tasks run on machines that lose 35-50% of
-their CPU time; the slowest of the 64 lost 47%, and took 10.5 s.
+| | Measurement |
+|---|---|
+| A task behind a profile still waits for 1,000 tiles, and a shot's first tasks for 1,370 | Files above about 1.1 MB cannot be fetched whole: a task that reads few caches already fetches 1.36-1.42 times its bytes. By calculation, halving the tiles needs 1.9 times |
+| On a starved machine each takes 25-40 ms, by the phase's time | So 250 in sequence on each of four threads take 6-10 s. With the layers and caches, these changes should take the p99 from 15-21 s to about 12-16, and not to 10. That is an estimate |
+| The caches cannot load during the textures | A task reads a random quarter, so three of four bytes would be wasted |
+| The layers are 9,000 FUSE requests, beside 60 MB of small textures | They take 0.4-0.6 s on two free cores, with no round trip after the start, and 1.4-1.9 s on starved ones. Only a task view avoids the requests |
+| The kernel's own readahead breaks the bound on bytes | A task fetches 1.5-1.65 times its bytes with reads of 8 KiB, and 2.0 times through mappings, as before these changes |
