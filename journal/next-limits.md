@@ -57,10 +57,10 @@ With about 860 copysets, 25 random peers of 495 have all copies of some bucket i
 
 | p99 | First crowd | Second crowd | Plain TCP | Shots between the zones, both ways |
 |---|---|---|---|---|
-| One zone | 12.1, 16.5 | 15.5, 20.2 | 12.2, 12.6 | |
-| Two zones | 13.8, 15.1 | 13.4, 14.3 | 52, 49 | 0.12-0.18 |
+| One zone | 12.1, 16.5, 14.6, 12.4 | 15.5, 20.2, 12.9, 15.1 | 12.2, 12.6 | |
+| Two zones | 13.8, 15.1, 12.6, 16.7 | 13.4, 14.3, 12.3, 17.8 | 52, 49 | 0.12-0.18, and once 0.48 |
 
-Two zones are no slower, within a noise of 30%. Their link is used for under 1 s, so it is not the limit. The event model, at the full rates and with 512 MiB, has 4.90 s for two zones and 4.94 for one.
+The means are 14.5 s in two zones and 14.9 in one, with a noise of 30%. Their link is typically used for under 1 s, so it is not the limit. The event model, at the full rates and with 512 MiB, has 4.90 s for two zones and 4.94 for one.
 
 [A zone without holders](peers-without-storage.md#the-read-ahead-had-no-room) took 24.1 and 23.8 s before, at load averages of 134 and 115. It now takes 10.6, 9.3, 14.2 and 13.9 s at 135 to 160, and 9.2, 8.1 and 8.5 at about 70.
 Its ten readers need about 8 s to send 512 MiB to each other at 480 Mbit/s. Without a zone the holders help, and they take 6.5 and 7.2.
