@@ -535,3 +535,8 @@ That load slows MooseFS far more than Pumalo, so these ratios do not show that a
 | The small shot | On the quiet machine, [three quarters of a load](long-lived-readers.md#a-third-trace-on-the-quiet-machine) pass between a reply and the caller's next request, 2,500 times. Only a task view has fewer requests |
 | The first start-up | On a new cluster it took 1,158/1,328 ms. In this series it follows the small shot in the same process group, whose budget for predictions is probably still spent. That was not traced |
 | Sparse tiles | A tile is one READ and one fetch, which takes 0.43 ms of its 0.65. No locate or ring read precedes it, and four threads wake in sequence |
+
+## The release on 495 machines
+
+The questions: does the peak, which collapsed on 495 machines at 62e90e5 and at 088713a, now hold there with all 30,000 saves a second? What do 5% of the peers and the leader cost the others when they fail in it?
+245 machines never showed that collapse.
