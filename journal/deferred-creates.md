@@ -92,7 +92,7 @@ after its child was killed, and it protected a write whose save had failed with 
 
 ## The owner and mode of an exclusive create
 
-`tar` as root and `cp -a` create a file with mode 0600, write it, and then set its owner and mode. That was still four commits for each file. Those two calls now join the first save, as the times do.
+`tar` as root and `cp -a` create a file with mode 0600, write it, and then set its owner and mode. That was still four commits for each file. Commit 04f01173 let those two calls join the first save, as the times do. It was [reverted](#why-it-was-reverted).
 The objection above was that other workstations see the old mode meanwhile. So only a change that removes nobody's access waits, and they see the content and the wider access together. A close that saves nothing commits it alone.
 
 | Question | Options | Chosen, and why |
@@ -104,7 +104,7 @@ The objection above was that other workstations see the old mode meanwhile. So o
 400 files of 4 KiB in eight directories, another user's, as root. One machine with a load average of 53-106, eight peers and five members on one disk, and [MooseFS with sync](frame-steps.md#against-moosefs). Files a second in three alternating runs, in which the load
 changed a lot:
 
-| | MooseFS | Before | Now |
+| | MooseFS | Without it | With it |
 |---|---|---|---|
 | Commits; reads | | 1,636; 19 | 836; 419 |
 | Loopback: `tar` | 221, 58, 141 | 28, 61, 68 | 121, 81, 121 |
@@ -114,3 +114,17 @@ changed a lot:
 
 With the delay it is faster than MooseFS in two runs of three. **On loopback it takes about 1.15 times as long, by the medians.** Two commits are the minimum, and each syncs three holders and then five members on that one disk, where MooseFS has one master.
 Empty files and directories still take a commit for each call.
+
+### Why it was reverted
+
+An independent tester (a model) found that it gave wider access than the last caller had set, without any fault. The creator's `fchmod(0644)` returned, another workstation's `chmod 0600` returned, and the
+creator's `close` then made the file 0644. The save took an attribute that still had its committed value for one that nobody had set since. A `chown` back to the creator was undone in the same way.
+
+| Fix | Result |
+|---|---|
+| Drop the waiting change if any version has intervened | A rename or `touch` by another process then loses an acknowledged `chmod` |
+| Compare the intervening versions | A `chmod` to the same mode, a `chown` to the same owner and a rename within the directory all change only the change time |
+| A version records which attributes were set | Exact, and keeps two commits for each file. It needs a format level, and was not built |
+| Commit each call before it returns | Chosen. `tar` as root and `cp -a` take four commits for each file again |
+
+`TestLaterPermissionChangeOutlastsTheCreatorsFirstSave` fails with 04f01173.

@@ -32,8 +32,6 @@ type ContentUpdate struct {
 
 	// ModeAfterWrites is a mode that was set after the content was written. Its set-ID bits are not revoked.
 	ModeAfterWrites uint32
-	// EditAttributes, which may be nil, is applied to the same version.
-	EditAttributes AttributeEdit
 
 	// RequestID, if not zero, makes a repetition of the update fail with a *pointer.DuplicateError.
 	RequestID pointer.RequestID
@@ -68,9 +66,6 @@ func (n *Namespace) UpdateContent(ctx context.Context, credentials *Credentials,
 			update.setTimes(root, previous)
 			if root.Mode != update.ModeAfterWrites {
 				credentials.RevokeSetID(root)
-			}
-			if update.EditAttributes != nil {
-				return update.EditAttributes(credentials, root)
 			}
 			return nil
 		})

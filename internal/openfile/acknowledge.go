@@ -101,9 +101,6 @@ func (h *Handle) closeDescriptor(ctx context.Context, caller Caller, lockOwnerID
 			h.failure = f.keepContent(ctx, unsaved, h.failure)
 		}
 	}
-	if isOpener { // No save has included them if the writer was killed, or its writes were refused or superseded.
-		err = cmp.Or(err, f.commitPermissions(ctx))
-	}
 	return cmp.Or(h.failure, logErr, err, h.releaseAtClose(ctx, lock))
 }
 

@@ -23,13 +23,6 @@ func (f *File) EditAttributes(ctx context.Context, caller Caller, edit namespace
 	if err := f.commitDeferred(ctx); err != nil {
 		return State{}, err
 	}
-	if f.deferPermissions(ctx, caller, edit) {
-		state, _, err := f.GetState(ctx)
-		return state, err
-	}
-	if err := f.commitEarlierPermissions(ctx); err != nil {
-		return State{}, err
-	}
 	editor, err := t.getFencedCredentials(caller)
 	if err != nil {
 		return State{}, err
@@ -109,12 +102,10 @@ func (f *File) deferAttributes(ctx context.Context, caller Caller, attributes na
 			return attributes, err
 		}
 	}
+	state, _ := f.getView()
 	if f.editor == nil {
 		return attributes, nil
 	}
-	t.mu.Lock()
-	state := f.getShownStateLocked()
-	t.mu.Unlock()
 	edited := *state.Node.Root
 	edited.AccessTime, edited.ModifyTime = state.AccessTime, state.ModifyTime
 	if err := attributes.Apply(caller.Credentials, &edited); err != nil {
@@ -136,7 +127,7 @@ func (f *File) deferAttributes(ctx context.Context, caller Caller, attributes na
 	// Archivers set the owner of each file, usually to the one that it has. Only the change time is new then.
 	// A deferred file records the call, because it may adopt a file with other attributes.
 	isRedundant := attributes != (namespace.Attributes{}) && f.group.deferred == nil && edited.HasSameAttributes(state.Node.Root)
-	if isRedundant && !f.hasUnsavedPermissions() && f.hasCurrentAttributes(ctx, &edited) {
+	if isRedundant && f.hasCurrentAttributes(ctx, &edited) {
 		return namespace.Attributes{}, nil
 	}
 	return attributes, nil

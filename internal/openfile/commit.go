@@ -45,13 +45,12 @@ func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, e
 	state, _ := f.getView()
 	s.update.Identity, s.update.ChangeTimeVersion = f.GetIdentity(), state.Node.Pointer.Version
 	s.update.Directory, s.update.ModeAfterWrites = s.handle.directory, f.modeAfterWrites
-	s.update.AccessTime, s.update.EditAttributes = state.AccessTime, f.permissions.getUnsavedEdit()
+	s.update.AccessTime = state.AccessTime
 	s.update.ModifyTime, s.update.ChangeTime = state.getSavedTimes()
 	f.group.commitCount.Add(1)
 	defer f.group.commitCount.Add(1)
 	f.group.waitForCluster(func() { saved, previous, err = t.Namespace.UpdateContent(ctx, &credentials, s.update) })
 	if err == nil {
-		f.recordSavedPermissions(saved)
 		f.recordSave(s, namespace.GetBase(previous), saved)
 	} else if errkind.Of(err) == errkind.Stale && !previous.Exists() {
 		t.waitForRemovals()

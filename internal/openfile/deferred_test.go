@@ -51,15 +51,15 @@ func getCommitIndex(t *testing.T, table *Table) id.CommitIndex {
 	return index
 }
 
-func TestUnpackingCommitsTheNameAndThenTheRest(t *testing.T) {
+func TestUnpackingCommitsTheNameTheModeAndTheContent(t *testing.T) {
 	runOnTables(t, func(t *testing.T, tables []*Table) {
 		table, caller := tables[0], newCaller(1, newCredentials(1000))
 		unpackFiles(t, table, caller, "first", 2)
 		start := getCommitIndex(t, table)
 		unpackFiles(t, table, caller, "file", 20)
-		require.EqualValues(t, 40, getCommitIndex(t, table)-start)
+		require.EqualValues(t, 60, getCommitIndex(t, table)-start)
 		root := resolveNode(t, tables[1], "file19").Root
-		require.Equal(t, []any{uint64(2), uint32(0o664), int64(1)}, []any{root.Sequence, root.Mode, root.ModifyTime.Unix()})
+		require.Equal(t, []any{uint64(3), uint32(0o664), int64(1)}, []any{root.Sequence, root.Mode, root.ModifyTime.Unix()})
 		require.Equal(t, "file19", readCurrentContent(t, tables[1], "file19"))
 	})
 }

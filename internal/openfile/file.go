@@ -99,8 +99,6 @@ type openState struct {
 	handles []*Handle
 	state   State
 	view    viewState
-	// permissions may be nil. It changes only under editMu as well.
-	permissions *pendingPermissions
 	// statCount counts the attribute requests that no read has caused.
 	statCount int
 	// isIsolated keeps lookups from returning a File whose readers must not meet a database's connections.
@@ -180,7 +178,7 @@ func (f *File) getStateNear(ctx context.Context, known tree.Node) (state State, 
 	f.table.mu.Lock()
 	node, inodeNumber := tree.Node{Identity: f.GetIdentity(), Pointer: f.pointer}, f.inodeNumber
 	if isOpen = f.openState != nil; isOpen {
-		state = f.getShownStateLocked()
+		state = f.state
 		state.MayBeMapped = f.hasHandleLocked((*Handle).isReadWrite)
 		state.ChecksEachRead = f.overtaken.isPending() ||
 			(f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })

@@ -158,9 +158,8 @@ func (h *Handle) getReleaseSignal() <-chan struct{} {
 
 // GetState returns what the handle's File shows.
 func (h *Handle) GetState() State {
-	h.file.table.mu.Lock()
-	defer h.file.table.mu.Unlock()
-	return h.file.getShownStateLocked()
+	state, _ := h.file.getView()
+	return state
 }
 
 // PrepareRead precedes a read of the page cache. It commits pending appends, because the read must not end before them

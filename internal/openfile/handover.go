@@ -108,7 +108,7 @@ func (t *Table) handOverGroup(ctx context.Context, group *fileGroup) (records []
 	t.mu.Unlock()
 	defer t.saveRecords(group)
 	for _, f := range files {
-		err := cmp.Or(f.settleAppends(ctx), f.commitPermissions(ctx))
+		err := f.settleAppends(ctx)
 		var unsaved *handover
 		if err == nil && !f.hasLostWrites && (f.editor != nil || group.deferred != nil) {
 			unsaved, err = f.storeUnsavedWrites(ctx)

@@ -198,46 +198,18 @@ second.run("fcntl.flock(d, fcntl.LOCK_EX | fcntl.LOCK_NB)", "EAGAIN")`,
 	})
 }
 
-func TestPermissionsOfAnExclusiveCreateJoinItsFirstSave(t *testing.T) {
-	const start = `
-def get_permissions(path): return (lambda status: (status.st_mode & 0o7777, status.st_uid, status.st_gid))(os.stat(path))
-def create(name, **options):
-    return Process(**options).run(f"d = os.open(A + '/{name}', os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600); os.write(d, b'content')")
-`
+func TestLaterPermissionChangeOutlastsTheCreatorsFirstSave(t *testing.T) {
 	runProcessScripts(t, map[string]string{
-		"unpacked file has two versions": start + `
-writer = create("f").run("os.utime(d, (1, 2)); os.fchown(d, 2001, 2002); os.fchmod(d, 0o644); assert os.fstat(d).st_mode == 0o100644")
-assert (get_permissions(A + "/f"), get_permissions(B + "/f")) == ((0o644, 2001, 2002), (0o600, 0, 0))
-writer.run("os.close(d)")
-assert get_permissions(A + "/f") == get_permissions(B + "/f") == (0o644, 2001, 2002) and os.stat(B + "/f").st_mtime == 2
-assert len(json.loads(subprocess.check_output(["pumalo", "log", "--json", B + "/f"]))) == 2`,
-		"other changes commit before they return": start + `
-for index, (call, expected) in enumerate([("os.fchmod(d, 0o640)", 0o640), ("os.fchmod(d, 0o600)", 0o600), ("os.fchmod(d, 0o444)", 0o444),
-        ("os.fchmod(d, 0o4755)", 0o4755), ("os.setxattr(d, 'user.a', b'')", 0o644), ("os.fsync(d)", 0o644), ("os.fsync(d); os.write(d, b'+'); os.fchmod(d, 0o666)", 0o666)]):
-    writer = create(index, user_id=2001).run("os.fchmod(d, 0o644)").run(call)
-    assert get_permissions(f"{A}/{index}")[0] == get_permissions(f"{B}/{index}")[0] == expected, call
+		"change back to the values of the create": `
+def get_permissions(path): return (lambda status: (status.st_mode & 0o7777, status.st_uid))(os.stat(path))
+for name, call, undo_call in [("mode", "os.fchmod(d, 0o644)", lambda path: os.chmod(path, 0o600)),
+        ("owner", "os.fchown(d, 2001, -1)", lambda path: os.chown(path, 0, -1))]:
+    writer = Process().run(f"d = os.open(A + '/{name}', os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600); os.write(d, b'content')").run(call)
+    undo_call(f"{B}/{name}")
     writer.run("os.close(d)")
-    assert get_permissions(f"{B}/{index}")[0] == expected, call`,
-		"another process's change": start + `
-for index, mount in enumerate([A, B]):
-    writer = create(index).run("os.fchown(d, 2001, 2002); os.fchmod(d, 0o644)")
-    os.chmod(f"{mount}/{index}", 0o400)
-    writer.run("os.close(d)")
-    assert get_permissions(f"{A}/{index}") == get_permissions(f"{B}/{index}") == (0o400, 2001, 2002), mount`,
-		"earlier change on another workstation": start + `
-writer = create("widened")
-os.chmod(B + "/widened", 0o666)
-writer.run("os.fchmod(d, 0o640)")
-assert get_permissions(B + "/widened")[0] == 0o640
-writer = create("taken", user_id=2001)
-os.chown(B + "/taken", 2002, 2002)
-writer.run("os.fchmod(d, 0o666)", "EPERM").run("os.close(d)")
-assert get_permissions(B + "/taken") == (0o600, 2002, 2002)`,
-		"killed writer": start + `
-create("f").run("os.fchmod(d, 0o644)").kill()
-wait_until(lambda: list_conflicts() == [("killed", b"content")])
-assert get_permissions(B + "/f")[0] == 0o644
-assert_content(B + "/f", b"")`,
+    assert get_permissions(f"{A}/{name}") == get_permissions(f"{B}/{name}") == (0o600, 0), name
+    assert_content(f"{B}/{name}", b"content")
+Process(user_id=2001).run("os.open(B + '/mode', os.O_RDONLY)", "EACCES").run("os.open(B + '/owner', os.O_RDONLY)", "EACCES")`,
 	})
 }
 
