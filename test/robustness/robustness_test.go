@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/client/ring"
 	"github.com/pumalo/pumalo/internal/localcluster"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
@@ -52,6 +53,7 @@ var (
 	faultsFlag   = flag.String("faults", "", "regular expression that selects faults by name")
 	intervalFlag = flag.Duration("interval", 50*time.Millisecond, "mean pause between the calls of a workload")
 	noLeasesFlag = flag.Bool("disable-read-leases", false, "use only linearizable reads")
+	encryptsFlag = flag.Bool("encrypt", false, "enable encryption once the traffic runs")
 )
 
 // run is one cluster, with the directory of its history.
@@ -96,6 +98,10 @@ func runWithTraffic(t *testing.T, injectFaults func(*faults.Injector) error) []*
 
 	clientPIDs, stopTraffic := r.startTraffic()
 	injector.ClientPIDs = clientPIDs
+	if *encryptsFlag {
+		r.cluster.WaitForFormatLevel()
+		assert.NoError(t, ring.EnableEncryption(t.Context(), r.cluster.GetNode("ring1").ConfigPath))
+	}
 	assert.NoError(t, injectFaults(&injector))
 	assert.NoError(t, recorder.Close())
 	stopTraffic()

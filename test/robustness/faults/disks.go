@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/localcluster"
 )
 
@@ -16,7 +17,10 @@ func wipeDisks(i *Injector, nodes []*localcluster.Node) (heal func() error, err 
 	return heal, errors.Join(err, forEachNode(nodes, removeData))
 }
 
-func removeData(node *localcluster.Node) error { return os.RemoveAll(node.DataDirectory) }
+func removeData(node *localcluster.Node) error {
+	encryption.RemoveKeyringSecret(node.DataDirectory)
+	return os.RemoveAll(node.DataDirectory)
+}
 
 // rollBackDisks copies the data directories, lets the nodes continue, and then restarts them on the copies.
 func rollBackDisks(i *Injector, nodes []*localcluster.Node) (heal func() error, err error) {
@@ -41,6 +45,7 @@ func rollBackDisks(i *Injector, nodes []*localcluster.Node) (heal func() error, 
 // that refuses to start gets an empty disk, as its administrator would give it.
 func corruptDisks(i *Injector, nodes []*localcluster.Node) (heal func() error, err error) {
 	err = forEachNode(nodes, func(node *localcluster.Node) error {
+		encryption.RemoveKeyringSecret(node.DataDirectory) // That needs an intact key file.
 		return filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() && i.Random.IntN(2) == 0 {
 				err = i.corruptFile(path)

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/localcluster"
 	"github.com/pumalo/pumalo/internal/node"
 )
@@ -28,13 +29,14 @@ func stopNodes(i *Injector, nodes []*localcluster.Node) (heal func() error, err 
 	return i.newStartAction(nodes), i.Cluster.Stop(i.ctx, nodes...)
 }
 
-// rebootNodes also deletes what a ring member keeps on tmpfs.
+// rebootNodes also deletes what a ring member keeps on tmpfs, and the key that a peer keeps in the kernel's keyring.
 func rebootNodes(i *Injector, nodes []*localcluster.Node) (heal func() error, err error) {
 	heal, err = killNodes(i, nodes)
-	return heal, errors.Join(err, forEachNode(nodes, removeRuntimeDirectory))
+	return heal, errors.Join(err, forEachNode(nodes, removeVolatileState))
 }
 
-func removeRuntimeDirectory(described *localcluster.Node) error {
+func removeVolatileState(described *localcluster.Node) error {
+	encryption.RemoveKeyringSecret(described.DataDirectory)
 	config, err := node.LoadConfig(described.ConfigPath)
 	if err != nil || config.Ring == nil {
 		return err
