@@ -16,7 +16,7 @@ Only the chosen options were built. The others were rejected on the reasons give
 | The nonce | A key for each file from a random salt, and the record's hash as a tweak | The hash alone: cached slices share a name, and the spool has no hash. A segment's number and offset: they repeat after a rollback or clone. The salt alone: the fragment store writes over a failed write |
 | Where the salt is | In the file's name, with a check value of the key | A file header: one bad sector would cost a whole segment, where now it costs one block. With names, a directory listing also gives the progress and proves the key before any store opens, and an earlier release refuses the name |
 | Record headers | Plaintext | Recovery and index files stay as they are. A hash confirms a guess of a whole block |
-| The wrapped key | Bound to the peer's public key | Unbound, any enrolled machine could unwrap the key of a revoked one's disk |
+| The wrapped key | Bound to the peer's name | Unbound, any enrolled machine could unwrap the key of a revoked one's disk. Bound to its public key, as at first, it [lost data](#an-independent-test) |
 | The conversion | The stores' own compaction, which is already crash-safe | A converter of its own. Marking all segments at once, as a purge does, would hold back index files and the compactions that release space for hours, so one is marked in each round |
 | The disk cache | Emptied | Its entries have only 8 bytes of the hash, and it refills |
 | The spool | Old files go when their conflicts are listed, and count as unconverted until then | Rewriting one races with its removal by a purge |
@@ -64,3 +64,21 @@ and saves of 3.4 and 3.3 ms against 4.2 and 3.8 ms.
 local copy, three holders' writes, one holder's read for the other two, the read for the reader, and the reader's cache. That is 1.7 CPU-s beside 16 for each GiB. The standard library does not use VAES.
 
 Four peers each converted about 0.8 GiB in under 13 s.
+
+## An independent test
+
+An independent tester (a model) reviewed the code, and ran clusters of 3 to 7 peers as an administrator would.
+
+**A readmitted peer lost its disk at the next reboot.** The manual readmits a revoked peer by deleting its credentials and joining again, and promises that its blocks
+count again. The wrapped key was bound to the deleted `node.key`. The key was still in the keyring, so the peer became ready and accepted new blocks. After the next reboot no member could unwrap it.
+A revocation of three holders by mistake, or a reinstallation that keeps the data disks, would have lost data that a plaintext cluster keeps, and not until a power cut showed it.
+
+| Option | Result |
+|---|---|
+| Keep the binding, and refuse the keyring's key at once | The loss is visible earlier, and still permanent |
+| Wrap the keyring's key again for the new `node.key` | Helps only before a reboot, and a revoked machine has usually been off |
+| Bind the key to the peer's name. Chosen | Readmission works as without encryption. A revoked disk can be unlocked with a valid join token, which opens the whole tree anyway; the difference is what was purged or collected since |
+
+A peer under another name or in another cluster had the same delayed loss. The key file now names its owner, and any other owner must ask a member, which refuses at once.
+
+**`status` said 99% while a third of the peers had not begun**, and 0% with six of seven done. It summed bytes, which a peer without a key does not report. It now takes the mean of the peers' shares.

@@ -25,6 +25,7 @@ const (
 
 type keyFile struct {
 	FormatVersion int    `json:"format_version"`
+	Owner         string `json:"owner"`
 	WrappedKey    []byte `json:"wrapped_key"`
 	CheckValue    []byte `json:"check_value"`
 }
@@ -67,7 +68,10 @@ type FetchFunc func(ctx context.Context, wrapped []byte) (Secret, []byte, error)
 
 // LoadSecret returns the Secret of the data directory, from the kernel's keyring or else from fetch. It creates one if
 // directory has neither a key file nor an encrypted file. It fails unless the Secret decrypts every file.
-func LoadSecret(ctx context.Context, directory string, fetch FetchFunc, logger *slog.Logger) (Secret, error) {
+//
+// owner names the peer and its cluster. Another owner's Secret is not taken from the keyring, because the peer would then
+// store blocks that it cannot decrypt after a reboot.
+func LoadSecret(ctx context.Context, directory, owner string, fetch FetchFunc, logger *slog.Logger) (Secret, error) {
 	file, err := readKeyFile(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := checkFiles(directory, nil); err != nil {
@@ -77,13 +81,15 @@ func LoadSecret(ctx context.Context, directory string, fetch FetchFunc, logger *
 		return Secret{}, err
 	}
 	secret, err := file.readKeyringSecret()
-	if err != nil {
+	if hasOtherOwner := len(file.WrappedKey) > 0 && file.Owner != owner; err != nil || hasOtherOwner {
 		var wrapped []byte
-		if secret, wrapped, err = fetch(ctx, file.WrappedKey); err != nil {
+		if secret, wrapped, err = fetch(ctx, file.WrappedKey); err != nil && hasOtherOwner {
+			return Secret{}, fmt.Errorf("%s was created for %s, and this is %s: %w", KeyFileName, file.Owner, owner, err)
+		} else if err != nil {
 			return Secret{}, err
 		}
-		if checkValue := computeCheckValue(secret); !bytes.Equal(checkValue, file.CheckValue) {
-			file = keyFile{keyFileFormatVersion, wrapped, checkValue}
+		if checkValue := computeCheckValue(secret); hasOtherOwner || !bytes.Equal(checkValue, file.CheckValue) {
+			file = keyFile{keyFileFormatVersion, owner, wrapped, checkValue}
 			data, _ := json.Marshal(file) // Its types cannot fail.
 			if err := atomicfile.Write(filepath.Join(directory, KeyFileName), append(data, '\n'), 0o600); err != nil {
 				return Secret{}, err

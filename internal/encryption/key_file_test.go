@@ -2,7 +2,6 @@ package encryption
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
 	"log/slog"
@@ -25,25 +24,25 @@ var errNoMember = errors.New("no member answers")
 type keyFixture struct {
 	directory  string
 	wrapper    Wrapper
-	peerKey    ed25519.PublicKey
+	peerName   string
 	isRingDown bool
 }
 
 func newKeyFixture(t *testing.T) *keyFixture {
-	f := &keyFixture{directory: t.TempDir(), wrapper: NewWrapper(pki.GenerateKey()), peerKey: pki.GetPublicKey(pki.GenerateKey())}
+	f := &keyFixture{directory: t.TempDir(), wrapper: NewWrapper(pki.GenerateKey()), peerName: "own"}
 	t.Cleanup(func() { RemoveKeyringSecret(f.directory) })
 	return f
 }
 
 func (f *keyFixture) loadSecret() (Secret, error) {
-	return LoadSecret(context.Background(), f.directory, func(_ context.Context, wrapped []byte) (Secret, []byte, error) {
+	return LoadSecret(context.Background(), f.directory, f.peerName, func(_ context.Context, wrapped []byte) (Secret, []byte, error) {
 		if f.isRingDown {
 			return Secret{}, nil, errNoMember
 		} else if len(wrapped) == 0 {
-			secret, wrapped := f.wrapper.GenerateSecret(f.peerKey)
+			secret, wrapped := f.wrapper.GenerateSecret(f.peerName)
 			return secret, wrapped, nil
 		}
-		secret, err := f.wrapper.UnwrapSecret(f.peerKey, wrapped)
+		secret, err := f.wrapper.UnwrapSecret(f.peerName, wrapped)
 		return secret, wrapped, err
 	}, slog.New(slog.DiscardHandler))
 }
@@ -101,18 +100,33 @@ func TestWrongSecretInTheKeyringIsReplaced(t *testing.T) {
 	}
 }
 
+func TestKeyringDoesNotServeAnotherOwner(t *testing.T) {
+	testenv.RequireKeyring(t)
+	f := newKeyFixture(t)
+	created, err := f.loadSecret()
+	require.NoError(t, err)
+	f.peerName = "other"
+	_, err = f.loadSecret()
+	require.ErrorIs(t, err, errkind.AccessDenied)
+	require.ErrorContains(t, err, "was created for own, and this is other")
+	f.peerName, f.isRingDown = "own", true
+	loaded, err := f.loadSecret()
+	require.NoError(t, err)
+	require.Equal(t, created, loaded)
+}
+
 func TestOnlyItsOwnPeerAndClusterUnwrapASecret(t *testing.T) {
 	own, other := newKeyFixture(t), newKeyFixture(t)
-	_, wrapped := own.wrapper.GenerateSecret(own.peerKey)
-	_, err := own.wrapper.UnwrapSecret(other.peerKey, wrapped)
+	_, wrapped := own.wrapper.GenerateSecret(own.peerName)
+	_, err := own.wrapper.UnwrapSecret("other", wrapped)
 	require.ErrorIs(t, err, errkind.AccessDenied)
-	_, err = other.wrapper.UnwrapSecret(own.peerKey, wrapped)
+	_, err = other.wrapper.UnwrapSecret(own.peerName, wrapped)
 	require.ErrorIs(t, err, errkind.AccessDenied)
 }
 
 func TestEncryptedFilesNeverGetAnotherKey(t *testing.T) {
 	f, other := newKeyFixture(t), newKeyFixture(t)
-	other.wrapper, other.peerKey = f.wrapper, f.peerKey
+	other.wrapper = f.wrapper
 	var key DiskKey
 	secret, err := f.loadSecret()
 	require.NoError(t, err)

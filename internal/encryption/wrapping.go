@@ -18,18 +18,19 @@ func NewWrapper(authorityKey ed25519.PrivateKey) Wrapper {
 	return Wrapper{deriveAEAD(authorityKey.Seed(), "pumalo wrapping key 1")}
 }
 
-// GenerateSecret returns a new Secret, and a wrapped form of it that UnwrapSecret accepts only with peerKey.
-func (w Wrapper) GenerateSecret(peerKey ed25519.PublicKey) (secret Secret, wrapped []byte) {
+// GenerateSecret returns a new Secret, and a wrapped form of it that UnwrapSecret accepts only with peerName. The name,
+// unlike the peer's key, outlives a loss of its credentials and a revocation by mistake.
+func (w Wrapper) GenerateSecret(peerName string) (secret Secret, wrapped []byte) {
 	rand.Read(secret[:])
-	return secret, w.aead.Seal(nil, nil, secret[:], peerKey)
+	return secret, w.aead.Seal(nil, nil, secret[:], []byte(peerName))
 }
 
 // UnwrapSecret is the inverse of GenerateSecret.
-func (w Wrapper) UnwrapSecret(peerKey ed25519.PublicKey, wrapped []byte) (Secret, error) {
-	secret, err := w.aead.Open(nil, nil, wrapped, peerKey)
+func (w Wrapper) UnwrapSecret(peerName string, wrapped []byte) (Secret, error) {
+	secret, err := w.aead.Open(nil, nil, wrapped, []byte(peerName))
 	if err != nil || len(secret) != keySize {
-		return Secret{}, errkind.AccessDenied.Errorf("the wrapped key is damaged, or belongs to another enrollment or cluster: " +
-			"restore the credentials and the key file that go with the data directory, or move that directory away")
+		return Secret{}, errkind.AccessDenied.Errorf("the wrapped key is damaged, or belongs to another peer or cluster: " +
+			"restore the key file, enroll under the name that the data directory had, or move that directory away")
 	}
 	return Secret(secret), nil
 }

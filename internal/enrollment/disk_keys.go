@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/encryption"
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
@@ -59,10 +61,10 @@ func (s *Server) handleGetDiskKey(ctx context.Context, caller *rpc.Caller, reque
 	}
 	wrapper := encryption.NewWrapper(s.config.Authority.Key)
 	if len(request.WrappedKey) == 0 {
-		secret, wrapped := wrapper.GenerateSecret(node.PublicKey)
+		secret, wrapped := wrapper.GenerateSecret(node.Name)
 		return &enrollmentpb.DiskKeyResponse{Key: secret[:], WrappedKey: wrapped}, nil
 	}
-	secret, err := wrapper.UnwrapSecret(node.PublicKey, request.WrappedKey)
+	secret, err := wrapper.UnwrapSecret(node.Name, request.WrappedKey)
 	if err != nil {
 		return nil, err
 	}
@@ -94,5 +96,6 @@ func FetchDiskKey(ctx context.Context, transport rpc.Transport, addresses []stri
 			return encryption.Secret(response.Key), response.WrappedKey, nil
 		}
 	}
+	failures = slices.CompactFunc(failures, func(a, b error) bool { return fmt.Sprint(a) == fmt.Sprint(b) })
 	return encryption.Secret{}, nil, errkind.Unavailable.Errorf("no ring member has supplied it: %w", errors.Join(failures...))
 }

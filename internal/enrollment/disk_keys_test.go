@@ -20,7 +20,7 @@ func TestOneMemberUnwrapsForAnUnrevokedPeerOnly(t *testing.T) {
 		_, revokedWrapped, err := FetchDiskKey(t.Context(), revoked.transport, serverAddresses, nil)
 		require.NoError(t, err)
 		_, _, err = FetchDiskKey(t.Context(), owner.transport, serverAddresses, revokedWrapped)
-		require.ErrorContains(t, err, "belongs to another enrollment")
+		require.ErrorContains(t, err, "belongs to another peer")
 
 		time.Sleep(time.Second)
 		require.NoError(t, RevokeNode(t.Context(), f.ring.NewClient(nil), "revoked"))

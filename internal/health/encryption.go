@@ -5,7 +5,7 @@ import "fmt"
 // Encryption describes the encryption of the disks of the peers that answered, with or without storage.
 type Encryption struct {
 	IsEnabled bool `json:"is_enabled"`
-	// Percent is the encrypted share of their bytes. It is 100 only without ConvertingPeers.
+	// Percent is the mean of the encrypted shares of their disks. It is 100 only without ConvertingPeers.
 	Percent         int              `json:"percent"`
 	EncryptedPeers  []string         `json:"encrypted_peers,omitempty"`
 	ConvertingPeers []ConvertingPeer `json:"converting_peers,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -85,8 +86,9 @@ func (p *peer) loadDiskKey(ctx context.Context, reportFailure func(reason string
 		}
 		return secret, wrapped, err
 	}
+	owner := fmt.Sprintf("%s of cluster %016x", p.credentials.Name, p.getClusterID())
 	for interval := firstEncryptionInterval; !p.encryption.key.IsSet(); interval = min(2*interval, maxEncryptionInterval) {
-		secret, err := encryption.LoadSecret(ctx, p.config.DataDirectory, fetch, p.logger)
+		secret, err := encryption.LoadSecret(ctx, p.config.DataDirectory, owner, fetch, p.logger)
 		if err == nil {
 			p.encryption.key.SetSecret(secret)
 			p.identity.RequireEncryption() // The credentials may be from before the switch.
@@ -154,26 +156,28 @@ func (p *peer) describeEncryption(ctx context.Context) health.Encryption {
 	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
 	defer cancel()
 	survey, _ := p.overlay.MulticastToAll(ctx, encryptionTopic, nil) // A peer that does not answer is not counted as encrypted.
-	described := health.Encryption{IsEnabled: true}
-	var total conversionProgress
+	progressByPeer := map[string]conversionProgress{}
 	for _, answer := range survey.Replies {
-		var reply conversionProgress
-		if json.Unmarshal(answer.Payload, &reply) != nil {
-			continue
+		var progress conversionProgress
+		if json.Unmarshal(answer.Payload, &progress) == nil {
+			progressByPeer[answer.Contact.Name] = progress
 		}
-		total.PlaintextBytes, total.EncryptedBytes = total.PlaintextBytes+reply.PlaintextBytes, total.EncryptedBytes+reply.EncryptedBytes
-		if reply.IsConverted {
-			described.EncryptedPeers = append(described.EncryptedPeers, answer.Contact.Name)
+	}
+	return summarizeProgress(progressByPeer)
+}
+
+// summarizeProgress weighs all peers equally, because one without a key has not measured its files.
+func summarizeProgress(progressByPeer map[string]conversionProgress) health.Encryption {
+	described, percentSum := health.Encryption{IsEnabled: true}, 0
+	for _, name := range slices.Sorted(maps.Keys(progressByPeer)) {
+		if progress := progressByPeer[name]; progress.IsConverted {
+			described.EncryptedPeers, percentSum = append(described.EncryptedPeers, name), percentSum+100
 		} else {
-			described.ConvertingPeers = append(described.ConvertingPeers,
-				health.ConvertingPeer{Name: answer.Contact.Name, HasKey: reply.HasKey, Percent: reply.computePercent(), Error: reply.Error})
+			converting := health.ConvertingPeer{Name: name, HasKey: progress.HasKey, Percent: progress.computePercent(), Error: progress.Error}
+			described.ConvertingPeers, percentSum = append(described.ConvertingPeers, converting), percentSum+converting.Percent
 		}
 	}
-	slices.Sort(described.EncryptedPeers)
-	slices.SortFunc(described.ConvertingPeers, func(a, b health.ConvertingPeer) int { return strings.Compare(a.Name, b.Name) })
-	if described.Percent = total.computePercent(); len(described.ConvertingPeers) == 0 && len(described.EncryptedPeers) > 0 {
-		described.Percent = 100
-	}
+	described.Percent = percentSum / max(len(progressByPeer), 1)
 	return described
 }
 

@@ -33,3 +33,11 @@ func TestConversionReportsAFileThatStaysPlaintext(t *testing.T) {
 		require.Equal(t, &conversionProgress{HasKey: true, IsConverted: true, EncryptedBytes: 300}, state.progress.Load())
 	})
 }
+
+func TestPeerWithoutAKeyLowersTheProgress(t *testing.T) {
+	converted := conversionProgress{HasKey: true, IsConverted: true, EncryptedBytes: 1 << 30}
+	require.Equal(t, 66, summarizeProgress(map[string]conversionProgress{"first": converted, "second": converted, "keyless": {}}).Percent)
+	require.Equal(t, 99, summarizeProgress(map[string]conversionProgress{"first": converted, "last": {HasKey: true, EncryptedBytes: 1 << 30}}).Percent)
+	require.Equal(t, 100, summarizeProgress(map[string]conversionProgress{"first": converted}).Percent)
+	require.Zero(t, summarizeProgress(nil).Percent)
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumalo/pumalo/client/ring"
 	"github.com/pumalo/pumalo/internal/encryption"
+	"github.com/pumalo/pumalo/internal/localcluster"
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
@@ -106,7 +107,44 @@ func TestRevokedPeerCannotReadItsDiskAfterAReboot(t *testing.T) {
 	enrolledDirectory := cluster.GetNode("peer3").DataDirectory
 	sh.MustRun(`mv ` + enrolledDirectory + ` own; cp -a ` + revoked.DataDirectory + ` ` + enrolledDirectory)
 	startInBackground(t, cluster, "peer3")
-	waitForReason(t, cluster, "peer3", "belongs to another enrollment")
+	waitForReason(t, cluster, "peer3", "belongs to another peer")
+}
+
+// All holders of every block are revoked and readmitted, so only their own disks have the data.
+func TestReadmittedPeersKeepTheirBlocks(t *testing.T) {
+	cluster, sh := startCluster(t, testcluster.Options{Ring: 1, Peers: 3})
+	encryptCluster(t, cluster)
+	content, peerNames := generateContent("SECRET", 3<<20), listPeerNames(cluster)
+	saveFile(t, cluster.Connect("peer1"), "/before", content)
+	cluster.Stop(peerNames...)
+	for _, name := range peerNames {
+		enrollAgain(sh, cluster.GetNode(name), name)
+	}
+	cluster.Restart(peerNames...) // The keys are still in the keyring.
+	cluster.WaitUntilLeaderIsKnown("peer1")
+	requireContent(t, cluster.Connect("peer1"), "/before", content)
+
+	cutPower(cluster, peerNames...)
+	cluster.Restart(peerNames...)
+	cluster.WaitUntilLeaderIsKnown("peer2")
+	requireContent(t, cluster.Connect("peer2"), "/before", content)
+	requireNoDamage(t, cluster)
+}
+
+// With the key from the keyring, the peer would accept blocks that it cannot read after a reboot.
+func TestRenamedPeerWaitsBeforeAnyReboot(t *testing.T) {
+	cluster, sh := startCluster(t, testcluster.Options{Ring: 1, Peers: 4})
+	encryptCluster(t, cluster)
+	cluster.Stop("peer4")
+	enrollAgain(sh, cluster.GetNode("peer4"), "renamed")
+	startInBackground(t, cluster, "peer4")
+	waitForReason(t, cluster, "peer4", "was created for peer4 of cluster ")
+}
+
+// enrollAgain revokes a stopped peer, and gives it new credentials under newName.
+func enrollAgain(sh testshell.Shell, peer *localcluster.Node, newName string) {
+	sh.MustRun(`pumalo ring revoke ` + peer.Name + ` --config $RING_CONFIG; rm -r ` + filepath.Join(filepath.Dir(peer.ConfigPath), "credentials") + `
+		pumalo ring token --config $RING_CONFIG | pumalo join - --name ` + newName + ` --config ` + peer.ConfigPath)
 }
 
 func TestPeerWaitsForItsKeyFileAndDeletesNothing(t *testing.T) {
