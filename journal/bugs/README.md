@@ -37,7 +37,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [On Linux 6.1, a reader's `close` waits for a local process whose `write` or `fsync` of that file waits for the cluster](close-waits-for-a-sync-on-older-kernels.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
 | 3 | [A read of history can fail with an internal error when a ring member's disk is corrupted while it runs](damaged-member-fails-a-read.md) |
-| 3 | [Tokens and the authority's key cannot be withdrawn, disks are not encrypted, and `sync` saves no open file](documented-limits-that-break-no-promise.md) |
+| 3 | [Tokens and the authority's key cannot be withdrawn, ring members' disks are not encrypted, and `sync` saves no open file](documented-limits-that-break-no-promise.md) |
 | 3 | [`du` lists a file's bytes under the user who last changed its attributes or name](du-charges-the-last-chmod.md) |
 | 3 | [`export` stops with exit code 4 at the first file that has a lost block, instead of naming it and copying the rest](export-stops-at-a-damaged-file.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |

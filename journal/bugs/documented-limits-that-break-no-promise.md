@@ -1,4 +1,4 @@
-# Tokens and the authority's key cannot be withdrawn, disks are not encrypted, and `sync` saves no open file
+# Tokens and the authority's key cannot be withdrawn, ring members' disks are not encrypted, and `sync` saves no open file
 
 - **Status:** open
 - **Rank:** 3
@@ -10,7 +10,7 @@ These were listed as weaknesses. The first group could be changed, but no promis
 | Limit | What holds today |
 |---|---|
 | A token cannot be revoked, and the authority's key cannot be rotated | A token expires within 7 days, and each machine that it enrolled can be revoked. Enrolled machines are trusted |
-| Disks are not encrypted, and `export` does not sync the local disk | Both concern local file systems. The tree still has what was exported, and a repeated export compares the content |
+| Ring members' disks are not encrypted, and `export` does not sync the local disk | Both concern local file systems. The tree still has what was exported, and a repeated export compares the content |
 | Archiving can lag behind a save, by up to the promised two minutes | A save has three copies. `status` shows what is not archived yet |
 | `conflicts` needs a ring majority | Only reads of committed versions are promised without one |
 
