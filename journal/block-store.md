@@ -14,7 +14,7 @@ Only the last one was built. The others were rejected on the earlier measurement
 | Option | Evidence | Verdict |
 |---|---|---|
 | One file per block | 1.2-2.7 ms per block, and no shared sync | 8-17 times the floor |
-| Segments with a Pebble index | An idle Pebble instance takes 0.4% of a core and up to 27 MiB | Most of an idle peer's budget (T13) |
+| Segments with a Pebble index | An idle Pebble instance takes 0.4% of a core and up to 27 MiB | Most of an idle peer's budget |
 | A committer goroutine | Two cross-core wake-ups per write | About 45% on top of the floor |
 | Segments, index in memory, the first waiting writer syncs for all | Below | Chosen |
 

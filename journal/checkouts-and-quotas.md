@@ -108,8 +108,20 @@ succeeded. The paths are now resolved again after the commit, and the checkout i
 ## Cost
 
 With 1,000 checkouts and 100 quotas the median save rate changed by +0.8%, the create rate by -0.9% and the median shot load by -0.8%, all inside
-the range of the runs without them ([figures](../docs/performance.md#under-checkouts-and-quotas)). The slowest load varies by 25% between runs, so those
+the range of the runs without them ([figures](#saves-and-loads-under-checkouts-and-quotas)). The slowest load varies by 25% between runs, so those
 runs cannot resolve 3% in the tail. In a profile of a saving peer, admission took 1.7% of its CPU. Half of that was a map of growth by quota, now a slice.
 
 Both sides of that comparison check the head record. What that check costs a cluster that uses neither feature was not timed by itself. It was
 about 1% of a ring member's CPU in the same profile.
+
+## Saves and loads under checkouts and quotas
+
+`TMPDIR=/dev/shm tools/time-with-policies PUMALO with|without 6` on one machine with 32 cores: 8 mounts, with 1,000 checkouts and 100 quotas,
+of which two cover every save. Medians and ranges of four alternating runs. The stores are in memory, so that CPU cost shows.
+
+| | Without | With |
+|---|---|---|
+| Saves/s | 15,390 (12,918-16,223) | 15,510 (14,840-15,899) |
+| Creates/s | 8,706 (7,147-8,803) | 8,629 (8,440-8,687) |
+| Shot load at 15/s, median ms | 221 (194-230) | 219 (200-227) |
+| The slowest of its 84 loads, ms | 475 (327-557) | 442 (343-622) |

@@ -3,7 +3,7 @@
 ## Problem
 
 A killed holder refuses connections at once, but a paused or slow one is silent, and the transport gives up only after
-3 s. T6 allows twice the p99 without faults. The figures with exact times are from tests on a fake clock, with a round
+3 s. The target allows twice the p99 without faults. The figures with exact times are from tests on a fake clock, with a round
 trip of 0.5 ms and 8 peers; the slow peer adds 200 ms each way.
 
 ## Reads

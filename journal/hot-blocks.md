@@ -4,7 +4,7 @@
 
 ## Problem
 
-500 workstations read one just-published shot, and each block has three holders. T5 allows the busiest peer three times
+500 workstations read one just-published shot, and each block has three holders. The target allows the busiest peer three times
 the mean bytes, and a p99 of three times one reader alone.
 
 `go test ./internal/replication -run Crowd -v -full-scale` runs 500 peers on a fake clock, with a round trip of 0.5 ms.
@@ -128,7 +128,7 @@ the median of five readers that each loaded their own new copy of the content ju
 With its second and third limits, `upstreams` ran beside the others' first and second runs. Its p99 was then 595 and 590 ms
 for the directory, 1,241 and 1,047 for the texture, and 2,012 and 2,256 for the shot.
 
-T5's bound on bytes is met. Its bound on latency is missed by every policy. In the crowd a machine receives the content
+The target's bound on bytes is met. Its bound on latency is missed by every policy. In the crowd a machine receives the content
 twice and sends it twice on average, which is four times the single reader's traffic, through a tunnel that uses its own
 cores. One peer for each machine would halve that, and was not measured with this baseline. For small files, relaying
 evens out the bytes and does little for the time.

@@ -11,7 +11,7 @@ imports them. That needed no new client API, and cost the benchmark 50 µs of CP
 imported the tree in 641 s. It took 1.3 GiB on each of five ring members and 20 GiB on the peers. Afterwards two peers of
 each cluster were moved to tmpfs to save disk space.
 
-## stat, open and save (T15)
+## stat, open and save
 
 Median ms with 16 threads on 4 mounts, in three alternating runs of 5 s, after a restart:
 
@@ -85,3 +85,9 @@ The metric had stayed empty because only `FindRoot` recorded it.
 
 The peers above 60 MiB are those that were used: they keep their caches. In three clusters no peer without a mount exceeded
 56 MiB, also under load. Mounted peers took 51-57 MiB before their first use, and 87 MiB for the one that `cluster up` calls.
+
+## An early run on one large directory
+
+With 500,000 files in one directory, `ls -f | head -1` took 12 ms and the whole listing 0.5 s. `rm -r` took 34 minutes,
+because it commits each file; `pumalo rm -r` batches them. Meanwhile the peer's resident memory leveled off at 2.3 GiB,
+with the default 768 MiB `memory_cache`. That was one run on 32 overloaded cores, with the stores on tmpfs.

@@ -1,6 +1,6 @@
 # 1,000 peers on one machine
 
-T13 asks for 1,000 peer processes that are ready in 2 minutes, each idle under 60 MiB and 0.5% of a core. All figures are
+The target is 1,000 peer processes that are ready in 2 minutes, each idle under 60 MiB and 0.5% of a core. All figures are
 from a 32-core virtual machine shared with other jobs, at a load average of 30 to 120.
 
 ## Process IDs were the first limit

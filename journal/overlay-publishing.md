@@ -25,7 +25,7 @@ the extrapolation is linear.
 
 ## Decision
 
-Buckets. Publishing blocks would take 13 times an idle peer's whole memory budget (T13) on the mean node, and 0.8 MB/s of
+Buckets. Publishing blocks would take 13 times an idle peer's whole memory budget on the mean node, and 0.8 MB/s of
 refresh traffic from each. Buckets cost 36 bytes/s whatever the data size. The price is that a pointer no longer proves
 that its publisher has a given block, so a reader may ask a holder in vain and needs the multicast as a last resort.
 

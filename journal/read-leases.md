@@ -98,7 +98,7 @@ took 96 ms on average. Dialing when the session starts would take that off the s
 ## Failover: a wrong guess
 
 The first version replicated nothing, and a new leader simply waited 330 ms before its first swap. That seemed
-acceptable, since it is within T9. The failover tests disagreed: the wait also applied to planned handovers, so each
+acceptable, since it is within the target for a failover, half of etcd's write pause. The failover tests disagreed: the wait also applied to planned handovers, so each
 step of a rolling restart stalled all saves.
 
 | Write pause, fake clock, 0.4 ms round trip | Without leases | Waiting for expiry | Reclaiming |

@@ -3,7 +3,7 @@
 ## Problem
 
 5% of the workstations leave each hour. Each block must return to three copies without the ring or a member list, at
-under 1.5 times the lost bytes (T14), and with few distinct holder sets (copysets). With 4,096 independent triples, 30
+under 1.5 times the lost bytes, and with few distinct holder sets (copysets). With 4,096 independent triples, 30
 of 600 peers that switch off together make some bucket unreachable 37% of the time.
 
 The figures are from `go test ./internal/replication -run 'Churn|Growth|NewCluster' -v -full-scale`: the real overlay,

@@ -17,7 +17,7 @@ Neither `create` nor `close` may return before its own transaction, so a new fil
 With a 90 us loopback round trip and a 155 us sync, the floor would be 1.2 ms. That was a wrong guess for one machine:
 the holders and the members sync at the same time on one virtual disk, and their metrics showed a mean of 0.6-0.8 ms.
 The floor there is about 3.2 ms, and we measure 4.9-6.2 ms. MooseFS with sync takes 3.6-4.4 ms, because it replicates
-no metadata. So twice its rate (T10) is out of reach on a shared disk. On separate machines with a 2.2 ms round trip and
+no metadata. So twice its rate, the target, is out of reach on a shared disk. On separate machines with a 2.2 ms round trip and
 a 0.4 ms sync, the floor is 15 ms and we measured 25-28 ms; each step waits for the slowest of several machines.
 
 The profiles are flat. System calls take 25-36% and the scheduler 17-30% at low load; no function of ours is above 5%.
@@ -127,7 +127,7 @@ syncing could gain.
 | `tar x`, 442 names, s | 1,349 | 5.0, 4.6 | 1.9, 2.6 |
 | `rm -r`, s | 441 | 1.5, 1.5 | 0.7, 0.6 |
 
-Of a create's 5.8-6.5 ms, its four requests take 4.6-5.1, and their syncs 2.8-3.0. Even free syncs would not give T10's 470 a
+Of a create's 5.8-6.5 ms, its four requests take 4.6-5.1, and their syncs 2.8-3.0. Even free syncs would not give the target's 470 a
 second on these cores. With 16 threads the cores are the limit. `rm -r` is at its minimum of one commit for each name.
 `tar` makes a third for each, to set the mode, and that call may not return before it is committed either.
 

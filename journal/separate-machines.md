@@ -2,7 +2,7 @@
 
 ## Problem
 
-A local cluster shares one disk and has no network, so it cannot show whether the studio's peak fits (T12), or how 600
+A local cluster shares one disk and has no network, so it cannot show whether the studio's peak fits, or how 600
 real peers behave.
 
 ## The machines
@@ -19,7 +19,7 @@ to a factor of two. Limits were measured with every probed machine sending to th
 
 The round trip is over 20 times that of loopback. No run below had a failed call, or a wrong answer except as noted.
 
-## The peak (T12)
+## The peak
 
 `pumalo bench peak`, 10 s, with `--machine-count` and `--machine-index`.
 
@@ -113,7 +113,7 @@ allows 50 ms between them. The five answers that the reports showed came from tw
 69 ms ahead of one writer, and the second 55 ms ahead of the other; only one of the 250 was further ahead. We set all clocks to
 one machine's and kept the 50 ms. The eight later runs had no wrong answer.
 
-## One directory (T11)
+## One directory
 
 `pumalo bench shared-directory`, 500 threads.
 

@@ -89,3 +89,41 @@ which the planted-bug test does not count.
 |---|---|---|
 | 179 | A member never votes again | A wiped member was removed before it had fetched the state. It kept running, joined again as any empty member does, and the simulator then destroyed its machine. [Fixed](bugs/removed-member-joins-again.md) |
 | 575 | An archived block is on no reachable peer | All twelve peers started at one instant, and five formed an overlay of their own, which the simulator always permits and a running ring does not. The read failed 1.2 s later, when its peer knew ten of the others. With a probe added, it succeeded after one more second, when it knew all eleven. [Fixed](bugs/archived-block-counts-as-lost-after-start.md) |
+
+## Long runs
+
+Seeds 1-1,000 passed on the product code of commit 7bf4692, in 8 minutes on 24 cores of a shared VM. Together
+they cover 32 simulated hours, 1.6 million answered operations, 284,000 saves and 4,740 damaged disks.
+Of 1,513 seeds spread over seven later commits, two failed. [One cause](bugs/urgent-archiving-loses-a-race.md) and [the other](bugs/block-stays-unarchived-after-growth.md) are fixed. A seed takes about 13 s of CPU time.
+
+## Planted bugs, and the seeds that report them
+
+| Bug | Seeds that report a broken promise |
+|---|---|
+| Acknowledging with two copies | 31 of 40 |
+| Skipping the sync of a block | 22 of 40 |
+| Skipping the sync of the Raft log | 3 of 200; the first is seed 120 |
+| Reading from a deposed leader | 4 of 40 |
+| Reading under an expired lease | 38 of 40 |
+| Keeping a revoked class of names; leasing one that is being changed; keeping a directory's parts when its permissions change | 3 of 3 each, with `busy-directory` |
+| Keeping a directory's parts across a failover | 2 of 3, with `busy-directory` |
+| Applying a forwarded operation twice; confirming a name that has changed, or across a change of permissions | 2 of 3 each, with `directory-owner` |
+| Dropping the changes that were logged during a merge | 3 of 3, with `directory-owner` |
+| Voting on a rolled-back disk | 6 of 40 |
+| Accepting a seal that was spent | 4 of 5, with `shutdown` |
+| Skipping the hash check of whole blocks, at both holder and reader | 9 of 10, with `corrupt-peers` |
+| Skipping the check of slices, at both | 8 of 10, with `corrupt-peers` |
+| Committing without the in-sync members | 11 of 40 |
+| Excluding a standby before its lease has expired | 3 of 40 |
+| Granting a lease to an excluded member | 16 of 40 |
+| Committing under an expired lock | 9 of 12 |
+| Skipping the hash checks of fragments | 6 of 10 |
+| Collecting the fragments of a block that awaits restoration | 2 of 10 |
+| Not replacing lost fragments | 8 of 10 |
+| Waiting for the archive delay after a holder has left | 8 of 10 |
+| Taking a block that is newer than the mark for garbage | 5 of 10 |
+| Keeping the fragments of collected blocks | 5 of 10 |
+| Never asking another source after a neighbor has failed | 4 of 4, with `crowd` |
+| Caching past the purge fence | 4 of 4, with `crowd` |
+
+Each of the archive's six bugs runs with one scenario only.

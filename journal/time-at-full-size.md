@@ -210,7 +210,7 @@ We then restarted all nodes of the 62e90e5 cluster with c278569, within about 25
 
 ### What one machine paid
 
-A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in ms. The commands are in [performance](../docs/performance.md#one-workstation).
+A quiet machine with 32 cores, 16 peers and 8 mounts; three alternating runs, in ms. The commands are in docs/performance.md of commit d022bbe, under "One workstation".
 
 | | 62e90e5 | 7df3c54 |
 |---|---|---|

@@ -99,9 +99,32 @@ witnesses on the minority's side. Those are the cases in which that member may b
 
 ## On separate machines
 
-[The figures](../docs/performance.md#without-a-majority) show loads continuing with p99 at most 1.33 times normal after a kill.
+[The figures](#loads-without-a-majority) show loads continuing with p99 at most 1.33 times normal after a kill.
 In the run with stopped members a commit was in flight, and both survivors committed it 0.3 s after they became standbys.
 
 One load of 672 in the four runs with kills took 4.3 s, and at least two in the run with stopped members took over 16 s. All were in the class
 of loads on the mount that saves their shot. The times match a save that waits for the refusal, or for the outcome of its commit. Refusing
 as soon as there is a standby would shorten the first, but would fail saves during every slow election, so it was not done.
+
+## Loads without a majority
+
+32 four-core peers and five two-core members on separate virtual machines, with a round trip of 2 ms. Three members fail a few
+seconds into each run, for 20 s. A run has 168 loads, of which none failed or was stale; the saves of those 20 s were refused.
+
+    pumalo bench shot-load --shots 8 --large-shot-files 0 --rate 6 --save-rate 20 --duration 30s --publish-interval 0 --max-file-size 32MiB
+
+| Load time, ms | Median | p99 | Slowest |
+|---|---|---|---|
+| No failure | 192 | 553 | 570 |
+| The leader and two followers killed | 142, 160 | 678, 631 | 4,305, 641 |
+| Three followers killed | 161, 169 | 628, 735 | 683, 776 |
+| The leader and two followers stopped | 193 | 16,722 | 18,619 |
+
+Every load over 1.3 s ran on the mount that was saving that shot. A save waits for 4 s before it is refused, or until `timeout` if
+its commit was in flight, and holds its file or directory on that mount meanwhile.
+
+| A follower is | Slowest `chmod` of a loop, three failures, ms |
+|---|---|
+| Killed | At most 33; the median call takes 13 |
+| Stopped | 141, 166, 153 |
+| Cut off | 164, 165, 156 |
