@@ -29,9 +29,9 @@ type fileSystem struct {
 
 	inodes      inodeTable
 	changes     changeTable
-	lastLookups *boundedcache.Cache[uint32, *atomic.Pointer[foundEntry]] // by thread ID
-	failedMoves *boundedcache.Cache[uint32, failedMove]                  // by thread ID
-	renameMoves *boundedcache.Cache[uint32, *inode]                      // by thread ID, the directory that a rename has tried to move
+	lastLookups *boundedcache.Cache[uint32, *atomic.Pointer[recentLookups]] // by thread ID
+	failedMoves *boundedcache.Cache[uint32, failedMove]                     // by thread ID
+	renameMoves *boundedcache.Cache[uint32, *inode]                         // by thread ID, the directory that a rename has tried to move
 	openFiles   *openfile.Table
 
 	threadMounts     *boundedcache.Cache[uint32, *threadMounts] // by thread ID
@@ -60,7 +60,7 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 		LiveConfig:         liveConfig,
 		failedMoves:        boundedcache.New[uint32, failedMove](treefs.MaxCachedThreads),
 		renameMoves:        boundedcache.New[uint32, *inode](treefs.MaxCachedThreads),
-		lastLookups:        boundedcache.New[uint32, *atomic.Pointer[foundEntry]](treefs.MaxCachedThreads),
+		lastLookups:        boundedcache.New[uint32, *atomic.Pointer[recentLookups]](treefs.MaxCachedThreads),
 		threadMounts:       boundedcache.New[uint32, *threadMounts](treefs.MaxCachedThreads),
 		symlinkFollowers:   new(symlinkFollowers),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),

@@ -15,11 +15,26 @@ import (
 // The kernel looks up the two names of a rename one after the other. If both have one inode, it returns success without a
 // RENAME. So where another workstation has moved the source to the target in between, the target gets an inode of its own.
 
-// foundEntry is the result of a thread's last lookup. Only that thread's requests use it.
+// foundEntry is the result of a lookup.
 type foundEntry struct {
 	dentry
 	identity         id.Identity
 	staleAnswerCount int
+}
+
+// recentLookups has a thread's last lookup, and the last one before it of another entry and identity. The kernel looks an entry up
+// twice if the first answer has invalidated it, and the answers can differ. Only that thread's requests use it.
+type recentLookups struct{ last, earlier foundEntry }
+
+// getLastOther returns the last lookup of another entry than entry. It is zero if there is none. l may be nil.
+func (l *recentLookups) getLastOther(entry dentry) *foundEntry {
+	switch {
+	case l == nil:
+		return &foundEntry{}
+	case l.last.dentry == entry:
+		return &l.earlier
+	}
+	return &l.last
 }
 
 // needsOwnInode reports whether the lookup of entry, which has found child, may be the second of such a rename.
@@ -27,11 +42,13 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 	fs, threadID := r.fs, r.Caller.Pid
 	lastLookup, isKnownThread := fs.lastLookups.GetIfPresent(threadID)
 	if !isKnownThread { // Each Set takes the lock of the whole cache, so only a thread's first lookup makes one.
-		lastLookup = new(atomic.Pointer[foundEntry])
+		lastLookup = new(atomic.Pointer[recentLookups])
 		fs.lastLookups.Set(threadID, lastLookup)
 	}
-	previous := lastLookup.Load()
-	if previous == nil || previous.identity != child.Identity || previous.dentry == entry {
+	previous := lastLookup.Load().getLastOther(entry)
+	next := &recentLookups{last: foundEntry{dentry: entry, identity: child.Identity}}
+	if previous.identity != child.Identity {
+		next.earlier = *previous
 		if previous = nil; child.IsDirectory() {
 			previous = fs.inodes.findCachedSibling(entry, child.Identity)
 		}
@@ -56,7 +73,7 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 		previous.staleAnswerCount++
 		return false, syscall.ESTALE
 	}
-	lastLookup.Store(&foundEntry{dentry: entry, identity: child.Identity})
+	lastLookup.Store(next)
 	return false, nil
 }
 

@@ -304,6 +304,35 @@ def control_rename_of_one_source_to_different_targets(cluster):
     check_claims_by_rename(cluster, [cluster.a, cluster.b, cluster.c], has_own_target=True)
 
 
+EXCHANGER_SOURCE = """
+import ctypes, os, random, sys
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
+libc, generator = ctypes.CDLL(None, use_errno=True), random.Random(sys.argv[2])
+paths = [f"{sys.argv[1]}/{name}".encode() for name in "xyz"]
+for line in sys.stdin:
+    for _ in range(10):
+        source, target = generator.sample(paths, 2)
+        assert libc.renameat2(AT_FDCWD, source, AT_FDCWD, target, RENAME_EXCHANGE) == 0, os.strerror(ctypes.get_errno())
+    print("done", flush=True)
+"""
+
+
+def test_every_exchange_of_three_workstations_takes_effect(cluster):
+    """An even number of exchanges leaves an even permutation. The files x, y and z are told apart by their sizes."""
+    for size, name in enumerate("xyz"):
+        save_file(cluster.a / name, "." * size)
+    exchangers = [subprocess.Popen(["/usr/bin/python3", "-c", EXCHANGER_SOURCE, mount, mount.name], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                  for mount in (cluster.a, cluster.b, cluster.c)]
+    for round_index in range(30):
+        for exchanger in exchangers:
+            print(file=exchanger.stdin, flush=True)
+        expect_equal([exchanger.stdout.readline() for exchanger in exchangers], ["done\n"] * 3)
+        sizes = [(cluster.a / name).stat().st_size for name in "xyz"]
+        expect(sizes in ([0, 1, 2], [1, 2, 0], [2, 0, 1]), f"the 30 exchanges of round {round_index} left the odd permutation {sizes}")
+    for exchanger in exchangers:
+        exchanger.communicate()
+
+
 def lock_removed_file(cluster, holder_mount):
     """Returns what a waiter on mount A learns from fstat, once it has the lock of a file that the holder unlinked before its close."""
     holder, waiter = cluster.start_process(holder_mount / "job.lock"), cluster.start_process(cluster.a / "job.lock")
