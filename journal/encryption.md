@@ -82,3 +82,22 @@ A revocation of three holders by mistake, or a reinstallation that keeps the dat
 A peer under another name or in another cluster had the same delayed loss. The key file now names its owner, and any other owner must ask a member, which refuses at once.
 
 **`status` said 99% while a third of the peers had not begun**, and 0% with six of seven done. It summed bytes, which a peer without a key does not report. It now takes the mean of the peers' shares.
+
+The rest held. Each row is one run on real processes, unless it says otherwise.
+
+| Test | Result |
+|---|---|
+| `test/robustness -encrypt`, for 4 minutes of all faults and 100 s of reboots, kills, full disks and clock steps | 310,860 and 205,012 calls, without a violation. A recovery from full disks took about 60 s, as it does without encryption |
+| A scan of all files and logs of 7 peers, after imports, publishes, conflicts, quotas, locks, tasks, a pinned mount, a backup, a purge, reloads, and errors without a ring majority | No content and no name |
+| An ordinary user, in a shell and in a task: the key file, the keyring, `decrypt-log`, `ring backup`, heap profiles | All refused |
+| The switch during a purge, a drain and an open upload of 100 MB | All finish, and the upload is right |
+| A file system with 1 MiB free | The conversion of 160 MiB finishes, with the ballast's space |
+| A file system with no free byte | The peer cannot write its key file, and `status` says so. After a restart it waits, and goes on once there is space |
+| A revocation while one of three members is paused | The peer gets no key, also once that member resumes |
+| A revocation that a stopped member has missed, which then starts alone | **The revoked peer gets its key**, as documented |
+| A ring backup of d022bbe, restored after the switch and a revocation, beside rebooted peers | The data is readable, the setting and the revocation return, and the revoked peer gets no key. That member had kept its credentials, which list the revocation |
+| A peer without storage whose certificate has expired | It says so, and reads its disk again after `pumalo join` |
+| A peer without a ring, under a mock of systemd's notification socket | `READY=1` after 60 s |
+| The keyring after `test/encryption` and both fault runs | None of their keys remains |
+
+A damaged key file costs that peer's whole disk, which the other copies replace. Real reboots, real power loss, systemd and a peer of an ordinary user were not tested.

@@ -364,3 +364,30 @@ It then tried inputs that the fixes' author had not used, on clusters of three p
 | Spellings of 0 in five keys and a flag; `~` in `--dir` | Refused. A quoted `~` in the local path of `export` or `get` is literal, as for `cp` |
 | A private move after 2,200 saves by rename and a rename | The first version is closed, by ID and by snapshot |
 | A peer and a command of 62e90e5 beside new ones | The lineage is hidden and changes no comparison. A new command on an old peer reports 0 bytes, and its repeated `import --overwrite` needs `--base` |
+
+## Data of earlier releases on 3d9249d2
+
+An independent tester (a model) had each release write a tree on 3 members and 6 peers, and applied the same calls to a local directory. The tree had files of 14 sizes from 0 to 40 MiB around the
+format's limits, a sparse file, a patched and an appended one, a directory of 5,000 files, links, owners, modes, times and an extended attribute. It also had six saves of one file, a snapshot with later
+removals and a move, and conflicts. All nodes then stopped, lost their caches, and started on 3d9249d2.
+
+At each stage a script compared the tree (4,311 entries) and the snapshot (5,026) with the local directory's attributes and SHA-256, and each version and conflict with what the earlier release had returned.
+It also required the quota to refuse a write, and the checkout to be listed. One byte that was changed on purpose was found. Each release ran once.
+
+| Release | Also written | On 3d9249d2, with `fsck --read-data` | The same after `ring encryption enable` and a stop of all nodes | Then without any whole copy |
+|---|---|---|---|---|
+| ee9d0c1 | | Equal, no problem | Equal, no problem | It has no archive |
+| afa10f0 | | Equal, no problem | Equal, no problem | It has no archive |
+| 1b1435e | A quota, a checkout, the archive | Equal, no problem | Equal, no problem | Equal |
+| 62e90e5 | The same | Equal, no problem | Equal, no problem | Equal |
+| d022bbe | The same, and an ACL | Equal, no problem | Equal, no problem | Equal |
+
+A scan found the files' marker on the peers' disks before each conversion, and not after it.
+
+| Rolling upgrade to 3d9249d2 | Load | Result |
+|---|---|---|
+| `TestRollingUpgrade` from 62e90e5, by restarts | 937 saves | No failed call, and all are readable after three holders are wiped |
+| The same from d022bbe | 1,165 saves | The same |
+| From d022bbe, by restarts of 3 members and reloads of 6 peers, and then the switch to encryption | 15 threads on three mounts: 3,439 saves by rename, overwrites that another mount reads back, 4,668 appends to one log, 4,043 increments under `flock`, and three files that stay open | No failed call and no conflict. After a restart of all nodes every file, line and count is right, and `fsck --read-data` finds no problem |
+
+[Encryption](encryption.md#an-independent-test) has the fault runs with `-encrypt`.
