@@ -83,7 +83,7 @@ All of test/reload and test/posix ran under `tools/test-on-linux-6.1`, with two 
 
 | Test | Cause | Now |
 |---|---|---|
-| `TestWriteThatWaitsForHoldersBlocksNoRead`, `TestChangesWaitThroughAnOutageAndBlockNoRead` | [A reader's `close` waits for the inode's lock](bugs/close-waits-for-a-sync-on-older-kernels.md) | Before Linux 7 they wait only for the bytes of that file, and pass |
+| `TestWriteThatWaitsForHoldersBlocksNoRead`, `TestChangesWaitThroughAnOutageAndBlockNoRead` | [A reader's `close` waits for the inode's lock](bugs/close-waits-for-a-sync-on-older-kernels.md) | Before Linux 6.18 they wait only for the bytes of that file, and pass |
 | `TestPeerRestartKeepsBasesAndUnsavedWrites` | It read one byte of nine, which before 6.6 counts as a reload, as documented | Its file has two pages, and it passes |
 | `TestConcurrentCalls`, in one run of two | A rename got `EBUSY`. The peer has one source of that, [a removal that waits a second for a slow change](bugs/slow-rename-commits-and-reports-enoent.md) | Unchanged |
 | `TestChangesAreVisibleOnAnotherMount` | 1,000 appends from two mounts exceeded the script's timeout of 2 minutes | **Still fails**, in both runs. Its sibling took 66 s for 400, so emulation may explain it. Natively they take 2.8-3.1 s, and 2.5-3.2 at 62e90e5 |

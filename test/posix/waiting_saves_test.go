@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,7 @@ func TestChangesWaitThroughAnOutageAndBlockNoRead(t *testing.T) {
 			for start := time.Now(); time.Since(start) < outageDuration && !t.Failed(); {
 				c.AssertOutput(`cd $A; ls mode d >/dev/null; cd d; stat * >/dev/null
 					test ! -e absent -a ! -e directory -a ! -e ../mode/absent
-					grep -c . closed; cat closed; `+detachCloseBeforeLinux7(t, "cat synced", len("Synced"))+`; cat scene.blend@ unlinked replaced job.log`,
+					grep -c . closed; cat closed; `+detachCloseOnOlderKernels(t, "cat synced", len("Synced"))+`; cat scene.blend@ unlinked replaced job.log`,
 					"1\nnewSyncednew sceneunlinkedreplacedline\nappended")
 			}
 			c.MustRun(`until test -e child-ran; do sleep 0.01; done; test ! -e finished`)
@@ -247,17 +248,17 @@ os.close(descriptor)`)
 	const readDirectly = `python3 -c "import mmap, os; os.readv(os.open('$A/f', os.O_DIRECT), [mmap.mmap(-1, 1 << 20)]); os.write(1, b'read')"`
 	c.AssertOutput(`until test -s progress; do sleep 0.01; done
 		previous=0; until [ "$previous" = "$(cat progress)" ]; do previous=$(cat progress); sleep 2; done; test $previous -lt 160
-		`+detachCloseBeforeLinux7(t, readDirectly, len("read")), "read")
+		`+detachCloseOnOlderKernels(t, readDirectly, len("read")), "read")
 	cluster.Restart("peer3")
 	require.NoError(t, waitForWrites())
 }
 
-// detachCloseBeforeLinux7 returns a command that prints the byteCount bytes of command. On a kernel that may have the issue of
-// TestReadersCloseDoesNotWaitForASync, it does not wait for the end of command.
-func detachCloseBeforeLinux7(t *testing.T, command string, byteCount int) string {
-	var majorVersion int
-	_, err := fmt.Sscanf(readFile(t, "/proc/sys/kernel/osrelease"), "%d.", &majorVersion)
-	if require.NoError(t, err); majorVersion >= 7 {
+// detachCloseOnOlderKernels returns a command that prints the byteCount bytes of command. Before Linux 6.18 it does not wait
+// for the end of command, because of the issue of TestReadersCloseDoesNotWaitForASync.
+func detachCloseOnOlderKernels(t *testing.T, command string, byteCount int) string {
+	var majorVersion, minorVersion int
+	_, err := fmt.Sscanf(readFile(t, "/proc/sys/kernel/osrelease"), "%d.%d", &majorVersion, &minorVersion)
+	if require.NoError(t, err); cmp.Or(majorVersion-6, minorVersion-18) >= 0 {
 		return command
 	}
 	return fmt.Sprintf("head -c %d <(%s 2>/dev/null)", byteCount, command)
