@@ -391,3 +391,36 @@ A scan found the files' marker on the peers' disks before each conversion, and n
 | From d022bbe, by restarts of 3 members and reloads of 6 peers, and then the switch to encryption | 15 threads on three mounts: 3,439 saves by rename, overwrites that another mount reads back, 4,668 appends to one log, 4,043 increments under `flock`, and three files that stay open | No failed call and no conflict. After a restart of all nodes every file, line and count is right, and `fsck --read-data` finds no problem |
 
 [Encryption](encryption.md#an-independent-test) has the fault runs with `-encrypt`.
+
+## Overload, redrafts and readahead on 897db20
+
+An independent tester (a model) ran each of these once, on 32 shared cores with a load average of 55 to 180. It found no defect in the product.
+Seeds 2001-2400 of the simulation passed. The other runs used real processes.
+
+| Load | Faults | Result |
+|---|---|---|
+| `bench ring` with an added phase: 200 clients, 20,000 commits and 6,600 reads a second | 16 kills and pauses of the leader, half of them with a follower | 942,716 commits, no wrong answer or error. The slowest call took 1.6 s |
+| The same, with two members and a witness of 62e90e5 and a member of d022bbe | The same; each of the five members led | 939,893 commits, no wrong answer or error; 1.8 s |
+| 400 clients without a rate limit: 78,000 commits and 40,000 reads a second | 12 such faults | 3.5 million commits, no wrong answer or error; 1.5 s |
+| The independent record, on a build that counts 40 requests a second as many clients | 23 partitions, delays, kills and pauses | 42,268 calls. Its only report is 7 `ESTALE` for rewrites under a lock, [as intended](bugs/stale-rewrite-under-a-lock-is-only-listed.md); without faults, d022bbe had 16 and 897db20 had 20 |
+| Six of its roles, with a member and a peer each of 62e90e5 and d022bbe | 25 such faults | 32,374 calls, no violation |
+| 36 writers of 4 KB files on three mounts: private, contended, under a lock, under quotas, and beside a purge | 208 pauses of two holders in two runs. The second used the build above, and killed leaders | 67,836 saves and 1,605 redrafts. Each acknowledged save is one version, and the full quota holds exactly its limit. With two holders killed, every history was listed. After a purge, no node's files had the content |
+| Five peers without storage in a zone of their own, each with three overlapping loads in one process. Caches of 16-64 MiB in memory and 16-256 MiB on disk | 45 pauses of holders and readers in three runs | 31 GB, no wrong byte or error. The slowest file took 5.2 s |
+| The same 11 holders, with everything archived | Three disks wiped at once; in another run seven in two minutes | Reads continued, and `fsck --read-data` was clean |
+
+Coverage counters showed that the last two reached the zone's election, the disk readahead's bound and the repair at the full rate.
+One further run wiped three disks at once while 91 MiB were unarchived, a minute after its setup had wiped five. It lost one replaced version of a directory, of which no peer had a fragment.
+That exceeds the guarantee, and `status` and `fsck` both reported it.
+
+Not tested: redrafts beside earlier releases, since a cluster with nodes of 62e90e5 steered no save, and whether a redrafted save's copies are synced, which a killed process does not show.
+
+### The existing tests that changed since d022bbe
+
+| Test | Judgement |
+|---|---|
+| `TestWriteThatWaitsForHoldersBlocksNoRead`, `TestChangesWaitThroughAnOutageAndBlockNoRead` | Looser: they no longer waited for a reader's `close` before Linux 7. That is [justified on 6.1](bugs/close-waits-for-a-sync-on-older-kernels.md), but not on 6.18, where they are strict again. That version follows from the kernel's source, and only 7.3 was run |
+| `TestStudioMeetsTargets` | The same bounds, on a more favorable model: it speeds up a peer's whole queue while any bucket in it is depleted, and the product only that bucket's batches. The test does not depend on that: a loss every 1,498-1,533 years without it, and 1,510-1,536 with it. The estimates for higher churn do |
+| `TestPeerRestartKeepsBasesAndUnsavedWrites` | As strict. The partly read file has two pages instead of one |
+| `TestDiffComparesTwoViews` | Stricter: it was an expected failure |
+| The commit count of an unpacked file in `internal/openfile` | As on d022bbe, since 897db20 reverts 04f0117's code exactly |
+| All others, with two of `internal/readahead` | No assertion or bound is weaker. They have new parameters or extracted helpers |
