@@ -64,6 +64,40 @@ A probe that was merely late also started those rounds, at the full repair rate,
 250 ms of the timeout no longer counts as silent. If it has just failed, the next probe shows that within 750 ms, and the model allows 1 s.
 Skipping the probes of partners that were heard recently was rejected on paper: at the peak a peer hears from a given partner about once in 3 s.
 
+## Late probes on full links
+
+Those 250 ms were too few. Answers behind a long queue arrive 500 ms apart, so a slow partner was silent in about every other probe, and each time the
+whole backlog of its buckets was sent. A longer timeout would expose every failed holder's blocks for longer. These changes do not:
+
+| Change | Test that fails without it |
+|---|---|
+| A probe is repeated every 175 ms until it returns, so a slow partner's answers arrive steadily. A prompt partner gets no more probes | `TestFullLinksSendNoFragments` |
+| Data that arrives at any time during the probe counts | `TestGrowingQueuesStartNoUrgentRound` |
+| The rounds start as before, and are canceled if every newly silent partner answers that probe within 3 s. The next missed probe starts them again | `TestOnlyAnswersOfAllSilentPartnersCancelAnUrgentRound` |
+| When a silent partner recovers, the rounds for those that are still silent are repeated | `TestUrgentRoundIsRepeatedWhenOtherPartnersRecover` |
+
+The last closes a gap that the tests found. A round skips all silent peers, so with many late probes it had no write quorum, and it was never repeated. The blocks
+of a holder that really failed then waited for their ordinary round.
+
+A holder that answered promptly until it failed is detected exactly as before. One that was already slow is detected within 1 s of the arrival of its last data, instead of 750 ms.
+That is the model's time: the wait for the next probe, and its timeout.
+
+Eight peer processes in one network namespace had 96 MiB unarchived, and an `archive_delay` of an hour. `tc` limited the requests to each peer to 20 Mbit/s, with a queue of 4 MB.
+No peer failed. The machine had a load average of 100 to 150, and most runs of the old and the new build were simultaneous.
+
+| Fragments sent, MiB | Before | Without the second change | All changes |
+|---|---|---|---|
+| Other traffic keeps each queue at 0.2 to 1.3 s, for 20 s | 40, 106, 40 | 73, 0, 36 | 0, 0, 72 |
+| Each peer saves three files of 6 MiB | 378, 374, 322, 240 | | 40, 54, 64, 52 |
+| The time of those saves, s | 32, 32, 31, 27 | | 18, 18, 21, 22 |
+
+The saves also made 150 to 240 writes to substitutes, which archive at once by design. A first run of the saves did not wait for an active archive, and is omitted.
+
+The first row shows no certain gain: a sudden delay still starts a round, which sends until the answer arrives. The changes were not measured apart under the saves.
+Wrong guess: that repeats and cancellation would suffice, as they did with constant delays on the fake clock. A growing queue spreads the answers.
+
+With processors instead of links overloaded, a probe took 12 ms on average, and the builds made as many: 4,285 and 5,610 against 4,258 and 5,816 before.
+
 ## Idle peers
 
 The first version polled the block store three times a second, and probed its partners each minute to learn their release.

@@ -42,7 +42,7 @@ The worst is 1.10 times. A paused holder costs each reader about one hedge, so r
 
 **On real processes the 15% is not shown.** The crowds took 1.0 to 1.4 times the mean without a fault, and the farms' tails up to 2.5 s more when paused, and 6 s when slowed. Two causes are known, apart from the noise.
 
-- **The urgent archiving of new blocks.** Both survivors of a bucket send its unarchived blocks at the full repair rate, and mostly the same ones: 490 to 660 MiB where about 260 are needed.
+- **The urgent archiving of new blocks.** [Both survivors](bugs/both-survivors-archive-the-same-blocks.md) of a bucket send its unarchived blocks at the full repair rate, and mostly the same ones: 490 to 660 MiB where about 260 are needed.
   The crowds of 96 MiB had 140 to 250 MiB of that, which is 0.6 to 1.0 s of every link. With 8 GiB unarchived on 495 peers it is 0.15 s, by calculation.
   Letting each survivor take half of the buckets first was not built: it delays the other half by up to a survey's timeout, and [the time to a loss](durability.md) has no such margin.
 - **A frame waits for a slow holder**, [by design](overload-feedback.md#substitutions-on-245-machines): 4.0, 5.0 and 9.3 s at p99, against 0.30 to 0.34. What delays the loads beside a slow peer was not traced.
@@ -77,7 +77,7 @@ Its ten readers need about 8 s to send 512 MiB to each other at 480 Mbit/s. With
 | Churn. Durability model | Below | The hour for which a fragment's slot waits |
 
 **Full links start urgent archiving without any fault.** In the three overloaded farms the peers sent 680, 630 and 330 MiB of fragments, with `archive_delay` at an hour. That is the whole backlog, and up to 10 s of each link in one farm.
-The likely cause is a probe that waits for over 0.5 s in its sender's own queue, to a partner that sends nothing else. It ends with the backlog, so it deepens an overload and does not sustain one. It is not fixed, because a later verdict lengthens the exposure of new blocks.
+The likely cause is a probe that waits for over 0.5 s in its sender's own queue, to a partner that sends nothing else. It ends with the backlog, so it deepens an overload and does not sustain one. It has since been [reduced](archive-policy.md#late-probes-on-full-links).
 
 ### Churn
 

@@ -114,7 +114,7 @@ Two further runs of the first row stalled for 25 s. Another program had taken th
 | Load | Measurement |
 |---|---|
 | Members that take only 3,000 messages a second, from 495 clients that start at once | The model still collapses. A member never measures the 4,000 requests a second from which clients are careful, and one message from each client takes 165 ms |
-| Peers with much less than a core each | The archive's rate is fixed, and yields only to reads. Its 6.25 MiB/s take a fifth of a core, which is a tenth of a machine with two. Late probes then also start urgent rounds |
+| Peers with much less than a core each | The archive's rate is fixed, and yields only to reads. Its 6.25 MiB/s take a fifth of a core, which is a tenth of a machine with two. [Later runs](bugs/archive-does-not-yield-to-saves.md) attribute 19 to 30% of the rate to it, and had no urgent round |
 | A rate within 10% of the best | The first row varies by 13% about its mean, on a machine with a load average of 100 |
 | Large backlogs | The leader's queue holds a batch of each client, about 1 s in the model. A directory's batch waits in it too |
 

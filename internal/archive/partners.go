@@ -50,26 +50,62 @@ func listPartners(buckets []replication.BucketMembers) (partners []overlay.Conta
 // probeResult is a partner's answer to a survey without buckets.
 type probeResult struct{ isUnanswered, isSilent, isRefused, hasNewBlocks bool }
 
-func (p *peer) probePartners(ctx context.Context, partners []overlay.Contact, method *rpc.Method, timeout time.Duration) map[overlay.ID]probeResult {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var mutex sync.Mutex
-	results := make(map[overlay.ID]probeResult, len(partners))
-	goroutine.RunInParallel(partners, func(partner overlay.Contact) {
+// probeCall is a probe that has returned.
+type probeCall struct {
+	partner      overlay.ID
+	hasNewBlocks bool
+	err          error
+}
+
+// probeWithRepeats makes one probe, and another after each repeatInterval until that one returns. The answers of a partner
+// behind a long queue then arrive within each timeout, even while the queue grows, so that probePartners counts it as busy.
+func (p *peer) probeWithRepeats(ctx context.Context, partner overlay.Contact, method *rpc.Method, repeatInterval time.Duration) probeCall {
+	sendProbe := func() probeCall {
 		var response archivepb.SurveyResponse
 		err := p.Transport.Call(ctx, partner.Address, method, &archivepb.SurveyRequest{Target: partner.ID[:]}, &response)
-		isLate := err != nil && ctx.Err() != nil
-		isUnanswered := isLate || errors.Is(err, rpc.ErrTransport)
-		// A partner whose other data is still arriving has a full link. If it has just failed, the next probe shows that
-		// no later than it shows a failure that follows an answer.
-		isBusy := isLate && time.Since(p.Transport.GetLastReceiveTime(partner.Address)) < timeout/2
-		mutex.Lock()
-		defer mutex.Unlock()
-		results[partner.ID] = probeResult{
-			isUnanswered: isUnanswered, isSilent: isUnanswered && !isBusy, isRefused: err != nil && !isUnanswered, hasNewBlocks: response.HasNewBlocks || isBusy,
+		return probeCall{partner.ID, response.HasNewBlocks, err}
+	}
+	repeatCtx, stopRepeats := context.WithCancel(ctx)
+	defer stopRepeats()
+	defer time.AfterFunc(repeatInterval, func() {
+		for ; repeatCtx.Err() == nil; goroutine.Sleep(repeatCtx, repeatInterval) {
+			go sendProbe()
 		}
-	})
-	return results
+	}).Stop()
+	return sendProbe()
+}
+
+// probePartners returns the results after at most timeout. The calls that are late continue until ctx ends, and lateCalls
+// receives each when it returns.
+func (p *peer) probePartners(ctx context.Context, partners []overlay.Contact, method *rpc.Method, timeout time.Duration) (results map[overlay.ID]probeResult, lateCalls <-chan probeCall) {
+	timeoutCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	calls := make(chan probeCall, len(partners))
+	for _, partner := range partners {
+		go func() { calls <- p.probeWithRepeats(ctx, partner, method, timeout*7/20) }()
+	}
+	results = make(map[overlay.ID]probeResult, len(partners))
+	for len(results) < len(partners) && timeoutCtx.Err() == nil {
+		select {
+		case call := <-calls:
+			if call.err == nil || timeoutCtx.Err() == nil {
+				isUnanswered := errors.Is(call.err, rpc.ErrTransport)
+				results[call.partner] = probeResult{
+					isUnanswered: isUnanswered, isSilent: isUnanswered, isRefused: call.err != nil && !isUnanswered, hasNewBlocks: call.hasNewBlocks,
+				}
+			}
+		case <-timeoutCtx.Done():
+		}
+	}
+	for _, partner := range partners {
+		if _, hasReturned := results[partner.ID]; !hasReturned {
+			// A partner from which data has arrived during the probe has a full link. If it has just failed, the next probe
+			// shows that no later than it shows a failure that follows an answer.
+			isBusy := time.Since(p.Transport.GetLastReceiveTime(partner.Address)) < timeout
+			results[partner.ID] = probeResult{isUnanswered: true, isSilent: !isBusy, hasNewBlocks: isBusy}
+		}
+	}
+	return results, calls
 }
 
 // getRank orders the members of a bucket. It differs between buckets, so that the members share the work.
@@ -87,7 +123,9 @@ func (t *partnerTable) selectOwnBuckets(ctx context.Context, buckets []replicati
 	})
 	unknown := slices.DeleteFunc(partners, func(partner overlay.Contact) bool { return now.Before(t.capabilities[partner.ID].expiry) })
 	t.mu.Unlock()
-	results := t.probePartners(ctx, unknown, surveyMethod, capabilityProbeTimeout)
+	ctx, cancelProbes := context.WithCancel(ctx)
+	results, _ := t.probePartners(ctx, unknown, surveyMethod, capabilityProbeTimeout)
+	cancelProbes()
 
 	alwaysOnEncodesLast := t.views.get().findings.GetAlwaysOnEncodesLast()
 	t.mu.Lock()

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -15,6 +17,8 @@ const (
 	// A block that is not yet archived is lost if its other two holders fail before they have noticed the first failure and
 	// sent its fragments. That risk grows with the square of these times (journal/archive-policy.md).
 	probeInterval, probeTimeout = 500 * time.Millisecond, 500 * time.Millisecond
+	// lateAnswerTimeout is the time from the start of a probe within which its answer still cancels the urgent rounds.
+	lateAnswerTimeout = 3 * time.Second
 	// partnerListLifetime is how long the watch uses one list of the partners while no block arrives.
 	partnerListLifetime = 2 * time.Second
 
@@ -53,7 +57,7 @@ func (w *watch) runSubstituteRounds() {
 	for goroutine.Sleep(w.lifetime, substituteRoundPause) {
 		buckets, isRunning := w.Replicas.WaitForSubstitutions(w.lifetime)
 		if isRunning && w.views.get().plan.Code.Width != 0 {
-			w.runUrgentRounds(buckets, w.getSilentPartners())
+			w.runUrgentRounds(w.lifetime, buckets, w.getSilentPartners())
 		}
 	}
 }
@@ -87,33 +91,76 @@ func (w *watch) checkPartners() bool {
 		probedBuckets = slices.Concat(probedBuckets, w.buckets)
 		probed = listPartners(probedBuckets)
 	}
-	isSilent, hasNewBlocks := map[overlay.ID]bool{}, false
-	for partner, result := range w.probePartners(w.lifetime, probed, probeMethod, probeTimeout) {
+	probeCtx, cancelProbes := context.WithTimeout(w.lifetime, lateAnswerTimeout)
+	defer cancelProbes()
+	results, lateCalls := w.probePartners(probeCtx, probed, probeMethod, probeTimeout)
+	isSilent, wasSilent, hasNewBlocks, hasRecoveredPartner := map[overlay.ID]bool{}, w.getSilentPartners(), false, false
+	for partner, result := range results {
 		if result.isSilent {
 			isSilent[partner] = true
 		}
+		hasRecoveredPartner = hasRecoveredPartner || wasSilent[partner] && !result.isSilent
 		// A partner of the previous release lacks probeMethod, and may have new blocks.
 		hasNewBlocks = hasNewBlocks || result.hasNewBlocks || result.isRefused
 	}
-	wasSilent := w.getSilentPartners()
+	// Earlier rounds skipped a recovered partner, and may have lacked a write quorum. So they are repeated for the others.
+	isNewlySilent := maps.Clone(isSilent)
+	maps.DeleteFunc(isNewlySilent, func(partner overlay.ID, _ bool) bool { return wasSilent[partner] && !hasRecoveredPartner })
 	w.silentPartners.Store(&isSilent)
-	var endangered []uint32
-	for index := 0; index < len(probedBuckets) && len(isSilent) > 0; index++ {
-		if slices.ContainsFunc(probedBuckets[index].Partners, func(partner overlay.Contact) bool { return isSilent[partner.ID] && !wasSilent[partner.ID] }) {
-			endangered = append(endangered, probedBuckets[index].Bucket)
-		}
+	if len(isNewlySilent) > 0 && w.protectSharedBuckets(probedBuckets, isNewlySilent, lateCalls) {
+		// The next probe that one of these partners misses must start urgent rounds again.
+		isStillSilent := maps.Clone(isSilent)
+		maps.DeleteFunc(isStillSilent, func(partner overlay.ID, _ bool) bool { return isNewlySilent[partner] })
+		w.silentPartners.Store(&isStillSilent)
+		return true
 	}
-	slices.Sort(endangered)
-	w.runUrgentRounds(slices.Compact(endangered), isSilent)
 	return hasNewBlocks || w.storeState != w.encodedState.Load()
 }
 
+// protectSharedBuckets runs urgent rounds for the buckets that have a partner in isNewlySilent. They start at once, and
+// are canceled if all of those partners answer late, because they were only slow. It reports whether that happened.
+func (w *watch) protectSharedBuckets(buckets []replication.BucketMembers, isNewlySilent map[overlay.ID]bool, lateCalls <-chan probeCall) (isCanceled bool) {
+	var endangered []uint32
+	for _, bucket := range buckets {
+		if slices.ContainsFunc(bucket.Partners, func(partner overlay.Contact) bool { return isNewlySilent[partner.ID] }) {
+			endangered = append(endangered, bucket.Bucket)
+		}
+	}
+	slices.Sort(endangered)
+	ctx, cancel := context.WithCancel(w.lifetime)
+	haveAnswered := make(chan bool, 1)
+	go func() {
+		defer cancel()
+		haveAnswered <- w.waitForLateAnswers(ctx, isNewlySilent, lateCalls)
+	}()
+	w.runUrgentRounds(ctx, slices.Compact(endangered), w.getSilentPartners())
+	cancel()
+	return <-haveAnswered
+}
+
+// waitForLateAnswers reports whether every partner in isNewlySilent has answered before ctx ended. The answer of one that
+// has left w.partners does not count, because no later probe would detect its failure.
+func (w *watch) waitForLateAnswers(ctx context.Context, isNewlySilent map[overlay.ID]bool, lateCalls <-chan probeCall) bool {
+	for answerCount := 0; answerCount < len(isNewlySilent); {
+		select {
+		case call := <-lateCalls:
+			if call.err == nil && isNewlySilent[call.partner] &&
+				slices.ContainsFunc(w.partners, func(partner overlay.Contact) bool { return partner.ID == call.partner }) {
+				answerCount++
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // runUrgentRounds sends the fragments of the blocks that have too few. It does not wait long for any holder at first.
-func (w *watch) runUrgentRounds(buckets []uint32, isSilent map[overlay.ID]bool) {
+func (w *watch) runUrgentRounds(ctx context.Context, buckets []uint32, isSilent map[overlay.ID]bool) {
 	for attempt, conflictCount := 0, 0; attempt < maxUrgentRoundCount && conflictCount <= maxConflictRoundCount; {
 		current := w.views.get()
 		buckets = slices.DeleteFunc(buckets, func(bucket uint32) bool {
-			return !current.hasWriteQuorum(w.getGroup(bucket)) || !w.isDue(current, bucket, false)
+			return ctx.Err() != nil || !current.hasWriteQuorum(w.getGroup(bucket)) || !w.isDue(current, bucket, false)
 		})
 		if len(buckets) == 0 {
 			return
@@ -121,7 +168,7 @@ func (w *watch) runUrgentRounds(buckets []uint32, isSilent map[overlay.ID]bool) 
 		r := newRound(w.encoder, current, buckets, roundOptions{
 			limiter: w.urgentLimiter, isUrgent: true, deadline: time.Now().Add(urgentRoundDuration), surveyTimeout: probeTimeout << attempt, isSilent: isSilent,
 		})
-		r.run(w.lifetime)
+		r.run(ctx)
 		buckets = nil
 		hasConflict := false
 		for _, compared := range r.buckets {
