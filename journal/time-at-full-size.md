@@ -540,3 +540,111 @@ That load slows MooseFS far more than Pumalo, so these ratios do not show that a
 
 The questions: does the peak, which collapsed on 495 machines at 62e90e5 and at 088713a, now hold there with all 30,000 saves a second? What do 5% of the peers and the leader cost the others when they fail in it?
 245 machines never showed that collapse.
+
+The build is f1cd4e5. The workloads ran once each on one new cluster, in the order crowd, peak, frames, saves, and the peak with faults. The other columns are from other hosts, and 62e90e5's from another load generator, so nothing alternated.
+Figures are median/p90/p99/slowest seconds. No answer was wrong, and no call failed before the faults. The build lacks the later fixes of [an exchange and a creator's mode](promise-check.md), and of [late probes](archive-policy.md#late-probes-on-full-links).
+
+| | Limit | 62e90e5 | 088713a | f1cd4e5 |
+|---|---|---|---|---|
+| First crowd: layers | 0.2 | 6.8/7.6/14.5/20.8 | 2.4/3.5/5.1/6.6 | 2.1/2.5/4.1/4.7 |
+| Its textures | 8.8 | 25.3/25.5/40.9/51.0 | 14.4/16.3/23.4/27.5 | 12.2/12.7/15.5/20.3 |
+| **Its whole load** | **17.2** | **47.0/47.8/60.8/66.7** | **25.1/25.5/33.1/39.0** | **21.6/21.7/23.7/28.2** |
+| Plain TCP | 17.2 | 18.0/18.6/21.5/22.1 | 17.6/19.3/28.4/31.4 | 17.9/18.7/28.1/29.0 |
+| The busiest sender; the median reader; the peer's CPU seconds | 1; 1; 2.3 | 2.4; 1.17; 21-26 | 1.51; 1.02; 13.7 | 1.30; 1.02; 10.2 |
+| Peak, cold tasks: layers | 0.2 | | 3.5/22.6/30.8/52.5 | 1.8/2.7/4.9/13.3 |
+| Their textures | 1.7 | | 10.6/31.1/46.4/over 60 | 5.0/6.9/12.3/20.1 |
+| **Their whole load** | **3.8** | A third failed or did not finish | **12.8/34.0/50.4/over 60** | **6.8/9.2/14.9/25.7** |
+| All its tasks | | At least 9.5/14.1/26.8/51.4 | | 6.5/9.0/14.9/25.7 |
+| Its frames | 0.05 | 28.9/40.9/53.1/57.9 | 5.4/10.3/15.0/18.5 | 0.47/0.68/0.96/3.1 |
+| Its saves | 0.005 | 19.7/24.4/31.0/52.9 | 13.5/17.9/23.5/36.7 | 0.046/0.11/0.30/2.9 |
+| 30,000 saves a second alone | 0.009 | 1.2/2.5/3.4/9.9 | | 0.037/0.057/0.13/1.1 |
+| Frames alone: a second; their times | 0.035 | 42; 11.7/13.6/16.5/18.2 | 330; 1.4/2.3 | 962; 0.43/0.65/1.7/14.2 |
+
+A load's limit is its bytes over the link's rate, and for a sparse task also 2,400 dependent reads of one round trip on four threads. The crowd's p99 beats plain TCP's only because that was slow here: it is 1.38 times the link's time.
+
+| % | Crowd: first 90% | Last 1% | Peak: first 90% | Last 1% |
+|---|---|---|---|---|
+| Of the cores: the peer | 23 | 18-30 | 18 | 21-35 |
+| The task | 9 | 6-12 | 6 | 6-10 |
+| The kernel and tunnel | 32 | 12-23 | 17 | 8-31 |
+| Stolen | 7 | 30-51 | 6 | 12-53 |
+| Idle, also while a read waits | 29 | 8-12 | 53 | 11-21 |
+| Of the link: receiving | 81 | 62-74 | 19 | 16-21 |
+| Of the disk | 4 | 7-10 | 10 | 13-31 |
+| Of the task's threads: in `read`; in path calls | 87; 9 | 77-79; 16-21 | 67; 27 | 49-62; 32-47 |
+
+**The peak holds.** Every five seconds completed 29,700 to 30,100 saves a second, so no backlog grew in its 45 s. The leader used 2.8 of its eight cores, and did not change.
+Its first 90% wait for tiles in sequence. Its last 1% have almost no idle core: two lost half of their CPU time to the host, and the others needed up to twice the CPU time for the same work. Four of those five were also the crowd's last.
+
+### With faults
+
+About 10 s into a second peak on new shots, 25 peers failed: nine were killed, eight paused, and eight stopped for nine tenths of the time. The leader was killed, and by a race in our script its successor too, within a second.
+We did not check whether a directory's owner was among the victims.
+
+| The other 470 machines | Without faults | With them | p99 |
+|---|---|---|---|
+| Loads | 6.5/9.0/14.9 | 7.1/12.0/20.2 | 1.35 times |
+| Frames | 0.47/0.68/0.96 | 0.69/1.2/2.1 | |
+| Saves | 0.046/0.11/0.30 | 0.075/0.29/1.2 | |
+| A peer's calls that add fragments to the archive | 395 | 2,402 | |
+
+The saves kept their rate, with a p99 of 1.4 s for ten seconds and about 0.6 afterwards. [Urgent archiving](bugs/both-survivors-archive-the-same-blocks.md) is the likely cause of the rest, but the ordinary archiving of the earlier saves had also become due, and we ran no control.
+
+**Two machines got `EIO`:** 2 loads, 32 read-backs and 2,147 saves. The network's own monitor listed five machines as having lost links, these two among them. One had lost its link to the third leader, and the other to the fourth, which took over by a handover.
+The other three had no error. So the likely cause is that a peer which reaches only followers cannot work, although followers relay for it under load. We have neither machine's log.
+
+### Two zones
+
+32 peers of 815452e, 16 in each zone, with two cores and 500 Mbit/s, ran one crowd each way. It took 18.8/19.3/20.5 s without a limit between the zones, and 18.2/18.9/22.5 with 2 Gbit/s. That is 1.10 times at the slowest machine, and the control has zones too.
+Ten simultaneous writers there sent 1.55 times their shots, against 1.24 for 17 among 495.
+
+### What stands in the way
+
+| Target | Measurement | What it would take |
+|---|---|---|
+| The peak's loads in 6/10 s, and the farm's in 4.5/8 | Textures take 3.2 s after the layers at the median, and 7.4 at p99, with the link 80% idle. The last 1% are out of CPU time, at 48 CPU seconds for each GiB read on the median peer | [About 1,000 tiles in sequence](tiles.md) follow from fetching at most 1.4 times the bytes; half as many need 1.9 times. The CPU profile is [flat](peak-cpu.md) |
+| Layers in 1 s | 1.8-2.1 s, and 0.9-1.1 on 32 machines | About 9,000 FUSE requests for a task, which `pumalo run` would cache. The growth with the cluster was not traced |
+| 8 CPU seconds for a GiB | 10.2, in 4,460 fetches; 7.2-7.5 on 32 machines | Fewer or cheaper requests. The journal has what was tried [for each request](cpu-per-request.md) and [each byte](cpu-per-byte.md) |
+| 2,000 frames a second | 962, with the writers 71% idle. A frame is three calls to the owner of 107 ms each. [The model](frame-steps.md), which has no CPU time or syncs, gave 2,868 | A faster owner, or shards of the directory, which were not built |
+| Saves in 0.025/0.1 s | A store takes 7 ms and the call through a relay 19 ms. Four of the five slowest machines lost half of their CPU time | Probably less [pacing](leader-request-rate.md), which protects the leader. We did not split the 19 ms |
+| 1.15 times under faults | 1.35 times | Archiving each block once, for which [the durability model](durability.md) has no margin |
+
+Not run on 495 machines: the farm alone, a second crowd, five minutes of the peak, the highest rate of saves, and a burst above it. 245 machines took 59,400 saves a second at a p99 of 1.1 s.
+
+### The release on one machine
+
+A quiet machine with 32 cores; three alternating runs. The build is fbdb6dd.
+
+| | 62e90e5 | Now |
+|---|---|---|
+| The small shot on 16 peers, median/p99 ms | 317/656, 246/384, 252/407 | 281/452, 299/443, 284/534 |
+| Through `pumalo run`, median ms: cold; the next frame | 82, 73, 58; 44, 41, 40 | 76, 81, 78; 41, 48, 45 |
+| Its cold loads' slowest, ms | 198, 136, 119 | 192, 199, 214 |
+| 2 GiB, ms: write | 10,261, 3,102, 3,208 | 3,203, 3,241, 3,321 |
+| Cold read | 2,681, 1,886, 1,712 | 1,829, 1,917, 1,851 |
+| Sparse reads: bytes fetched over read | 1.36, 1.37, 1.37 | 1.23 each |
+| Ring commits, thousands a second; their p99 in ms | 255, 253, 253; 17, 17, 18 | 268, 253, 276; 22, 25, 18 |
+| Those commits beside 500 followers | | 269, 267, 261 |
+| Linearizable reads, millions a second | 1.41, 1.32, 1.41 | 1.32, 1.25, 1.36 |
+| The longest write pause, ms: leader killed | 79, 66, 60 | 66, 69, 72 |
+| Leader paused; follower paused | 743 each; 145, 133, 148 | 768, 768, 711; 151, 124, 143 |
+| 1,000 peers: ready, s; % of a core; MiB at p99 | 17, 15, 16; 0.26, 0.28, 0.28; 49, 51, 50 | 16, 16, 17; 0.29, 0.29, 0.30; 54, 54, 53 |
+| Their first small shots, median/p99 ms | 632/1,173, 499/804, 577/1,039 | 652/1,013, 663/1,049, 646/989 |
+
+The idle peer is within its 60 MiB again. **The small shot is still 13% slower at the median of the three runs**, and 11% at the p99; a cold task's slowest load and the commits' p99 are worse too.
+We accept that for the main job: a small shot loses 30 ms, where a production shot gains 25 s and the peak no longer fails. But we have not shown that the loss is a necessary cost of that gain.
+
+On another quiet machine, 17be727 alternated with the tag `baseline` (7491a6e) and with MooseFS. The baseline ran its own benchmark program.
+
+| Median/p99 ms | 17be727 | MooseFS | `baseline` |
+|---|---|---|---|
+| The small shot | 301/495, 311/445, 310/586 | 791/935, 745/848, 764/908 | 2,094/2,788, 1,555/1,936, 1,603/1,984 |
+| A first start-up | 4,646/5,008, 3,686/4,110, 3,912/4,371 | 8,085/8,527, 7,430/7,698, 7,509/7,803 | |
+| Later ones | 3,521/3,807, 3,242/3,399, 3,211/3,345 | 8,044/8,842, 7,537/7,925, 8,062/8,514 | |
+| Sparse tiles | 0.94/2.1, 0.92/3.5, 0.85/1.8 | 0.62/1.2, 0.48/2.1, 0.49/9.8 | |
+| Frames | 32/45, 30/40, 28/39 | 38/60, 34/55, 39/65 | |
+
+These replace the ratios from the busy machine, whose load had slowed MooseFS far more than Pumalo.
+
+One run of d022bbe had 20 million identities and 150,000 commits a second for 10 minutes. A member wrote 671 bytes for each commit, where 0.2.0 wrote 377 ([the cause](ring-generations.md)), and had 8.8 GiB on disk instead of 5.2. During its restart of 8 s the commits' p99 was 768 ms instead of 25.
+We did not keep that run's latency before the restart.
