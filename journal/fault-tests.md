@@ -424,3 +424,18 @@ Not tested: redrafts beside earlier releases, since a cluster with nodes of 62e9
 | `TestDiffComparesTwoViews` | Stricter: it was an expected failure |
 | The commit count of an unpacked file in `internal/openfile` | As on d022bbe, since 897db20 reverts 04f0117's code exactly |
 | All others, with two of `internal/readahead` | No assertion or bound is weaker. They have new parameters or extracted helpers |
+
+## The release's last product code
+
+These ran once each on dc12e7a, at the same time and beside the whole test suite, on 32 cores with a load average of up to 100.
+
+| Check | Result |
+|---|---|
+| `test/robustness -duration 15m` | 1,091,733 operations, no violation |
+| The simulation, seeds 1-1,000 | All pass |
+| 30 of 100 peers killed | All 2,450 reads succeed, the slowest in 0.4 s |
+| [The independent record](promise-check.md), for 480 s: the contended directory | 410,428 events under 83 faults, no violation |
+| Its general traffic | 185,344 events under 87 faults. **Its verdict is a failure**, for one `ESTALE`. Two more reports are a log's truncation, which commits at its open |
+
+That process had read 8,764 bytes, and two other workstations then left the file at 3,457. Under a lock, and without a new read, it zeroed the first 6,000 bytes with `fallocate`. That rewrites a whole version which it had not read,
+so the refusal is [the documented one](../docs/posix.md#locks). The checker's exception for such rewrites lacks `fallocate`. We changed neither the checker nor the product, and did not repeat the run.

@@ -44,7 +44,7 @@ Two further runs ended without a check, because a fault of the recorder started 
 2. **An exchange succeeded without effect** when two other workstations changed its target during the call. d022bbe has it too. It is [fixed](bugs/rename-has-two-winners.md).
    1,560 exchanges of directories showed no such error.
 
-The general traffic's rules were stricter than the manual. Each report was read, the rule was changed afterwards, and the same record was checked again. Nobody else has reviewed these changes.
+The general traffic's rules were stricter than the manual. Each report was read, the rule was changed afterwards, and the same record was checked again. A developer (a model) then reviewed them. Two are looser than the manual: the fourth does not check that the process had read an older version, and the fifth does not check that one whole save won.
 
 | Reports | Cause | The rule now |
 |---|---|---|

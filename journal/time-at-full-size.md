@@ -647,4 +647,4 @@ On another quiet machine, 17be727 alternated with the tag `baseline` (7491a6e) a
 These replace the ratios from the busy machine, whose load had slowed MooseFS far more than Pumalo.
 
 One run of d022bbe had 20 million identities and 150,000 commits a second for 10 minutes. A member wrote 671 bytes for each commit, where 0.2.0 wrote 377 ([the cause](ring-generations.md)), and had 8.8 GiB on disk instead of 5.2. During its restart of 8 s the commits' p99 was 768 ms instead of 25.
-We did not keep that run's latency before the restart.
+We did not keep that run's latency before the restart. A second run, of 91ff6d2, had [a p99 of 503 ms](bugs/sustained-commits-stall.md) there, against 0.2.0's 24. Nothing makes up for that loss.

@@ -34,6 +34,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
+| 3 | [After minutes at 150,000 commits a second, five times the studio's peak, the slowest 1% take half a second](sustained-commits-stall.md) |
 | 3 | [The archive does not yield to saves](archive-does-not-yield-to-saves.md) |
 | 3 | [After a holder fails, both survivors send the fragments of the same new blocks](both-survivors-archive-the-same-blocks.md) |
 | 3 | [On Linux 6.1, a reader's `close` waits for a local process whose `write` or `fsync` of that file waits for the cluster](close-waits-for-a-sync-on-older-kernels.md) |
